@@ -267,7 +267,7 @@ The lineage checker excuses neither case.
 
 That wait first counted as evidence of the holder's absence: a holder that was disconnected for 0.6 s at its end was fenced. A primary
 now ignores the flag as such evidence for 3 s after it has made a write wait for a connected holder. A new primary does not know
-that time, so a failover together with a disconnection can still fence the holder early.
+that time, so a failover together with a disconnection [still fenced the holder early](wait-counted-as-absence.md).
 
 ### A disconnect that rejects a reconnect
 

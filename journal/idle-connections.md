@@ -54,7 +54,7 @@ The probe alone fenced live holders: for up to 18 s after a firewall had dropped
 retransmitted the probe too late after a cut. The primary now also reports the volume to the leader once a second. The
 leader repeats the route, and the holder pings its primary and reconnects. With real processes in network namespaces,
 one run each, a holder had kept its volume through a cut of 1.6 s and lost it from 1.8 s. It now kept it in all five
-cuts of up to 2.8 s. A holder that gets no routes still depends on the probe.
+cuts of up to 2.8 s. A holder that got no routes [still depended on the probe](holder-without-routes.md).
 
 Waiting for the holder's next idle ping would delay every replacement of a dead host by up to 21 s. Repeating the route
 at each subscription would cost a volume's readers a quadratic number of messages.

@@ -123,9 +123,6 @@ def replace_rules(*rules):
             + "".join(f"add rule ip partition rules {rule};" for rule in rules))
 
 
-# The gateway may not have sent the attach when it is killed.
-@known_bug("a killed gateway's late attach voids the claim of its anonymous guest's next session",
-           is_intermittent=True)
 @in_private_namespaces
 def test_anonymous_guest_writes_although_its_killed_gateways_attach_is_delayed(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -152,7 +149,4 @@ def test_anonymous_guest_writes_although_its_killed_gateways_attach_is_delayed(c
             wait_until(lambda: not run_tool("ss", "-Htn", "state", "fin-wait-1", port_filter),
                        "the kernel has retransmitted the killed gateway's messages")
         reconnected.send_write(0, SECTOR)
-        error_number = reconnected.receive_error_number()
-    assert error_number in (0, errno.EPERM)
-    with check_known_bug():
-        assert error_number == 0
+        assert reconnected.receive_error_number() == 0

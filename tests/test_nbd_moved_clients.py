@@ -115,8 +115,6 @@ def test_idle_guest_behind_a_proxy_keeps_its_volume_after_a_gateway_restart(clus
             assert not has_other_written
 
 
-@known_bug("once the source has left, a later permit counts as that of the next migration",
-           is_intermittent=True)
 def test_handover_uses_up_a_permit_that_replaced_an_expired_one(cluster):
     with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
         with cluster.connect("disk") as source:
@@ -133,14 +131,10 @@ def test_handover_uses_up_a_permit_that_replaced_an_expired_one(cluster):
         wait_until(lambda: "gateway-1" not in (cluster.get_volume("disk")["holder"] or ""),
                    "the source has detached")
         assert destination.write(0x22)
-        has_other_written = other.write(0xaa)
-        with check_known_bug():
-            assert not has_other_written
+        assert not other.write(0xaa)
 
 
-@known_bug("while the source is connected, a further permit counts as a renewal",
-           is_intermittent=True)
-def test_early_permit_admits_the_destination_of_the_next_migration(cluster):
+def test_renewed_permit_admits_no_client_after_its_handover(cluster):
     with Gateway(cluster) as gateway, start_qemu(gateway) as source:
         assert source.write(0x11)
         cluster.run("volume", "allow-handover", "disk")
@@ -148,6 +142,7 @@ def test_early_permit_admits_the_destination_of_the_next_migration(cluster):
             assert "read 4096/4096" in destination.run("read 0 4k")
             cluster.run("volume", "allow-handover", "disk")
             assert destination.write(0x22)
-            has_next_written = try_write(cluster.get_uri("disk"), 0x33)
-            with check_known_bug():
-                assert has_next_written
+            assert not try_write(cluster.get_uri("disk"), 0x33)
+            assert destination.write(0x23)
+            cluster.run("volume", "allow-handover", "disk")
+            assert try_write(cluster.get_uri("disk"), 0x33)

@@ -289,6 +289,16 @@ def test_idle_holder_continues_through_a_second_gateway(cluster, export_name, tr
             assert guest.write(0x13)
 
 
+def test_killed_idle_holder_keeps_no_client_of_another_gateway_out(cluster):
+    with Gateway(cluster) as gateway:
+        for size in ("128M", "192M", "256M"):
+            with start_qemu(gateway) as guest:
+                assert guest.write(0x11)
+                cluster.run("volume", "resize", "disk", "--size", size, "--reconnect")
+                assert not is_writable(cluster)
+            assert is_writable(cluster)
+
+
 def test_resumed_holder_keeps_its_tag_from_a_second_gateway(cluster):
     with Gateway(cluster) as gateway, start_qemu(gateway, export_name="disk+vm") as guest:
         assert guest.write(0x11)

@@ -147,7 +147,8 @@ class Client {
   uint64_t look_up_size_bytes(const std::string& name);
   std::vector<std::string> list_volumes();
   // Lets one more client attach within `timeout`, for a live migration. It may read beside the
-  // holder, which keeps writing until that client's first write fences it.
+  // holder, which keeps writing until that client's first write fences it. An attach that the
+  // network delays past `timeout` fails, and does not fence the holder.
   void allow_handover(const std::string& name,
                       std::chrono::seconds timeout = std::chrono::minutes(10));
 

@@ -21,14 +21,26 @@ void AttachState::authorize_request(ClientRequest& request, MonotonicTime submit
   request.owner = standby_claim_ ? standby_claim_->owner : 0;
   request.flags |= (is_forced_ && request.operation == Operation::kAttach ? kForceFlag : 0) |
                    (is_reader_ ? kReaderFlag : 0) | (is_standby() ? kStandbyFlag : 0);
-  if (writer_wait_duration_ >= kClientPresenceTimeout && is_within_writer_wait(submit_time)) {
-    request.flags |= kWaitExpiredFlag;
-  }
+  if (!is_within_writer_wait(submit_time)) return;
+  if (writer_wait_duration_ >= kClientPresenceTimeout) request.flags |= kDetachWaitExpiredFlag;
+  if (absence_duration_ >= kClientPresenceTimeout) request.flags |= kWaitExpiredFlag;
 }
 
-void AttachState::record_writer_wait(MonotonicTime submit_time, MonotonicTime now) {
-  if (!is_within_writer_wait(submit_time)) writer_wait_duration_ = {};
-  if (is_within_writer_wait(now)) writer_wait_duration_ += now - last_wait_time_;
+void AttachState::record_writer_wait(ReplyStatus status, MonotonicTime submit_time,
+                                     MonotonicTime now) {
+  if (status == ReplyStatus::kWaitingForDetach || status == ReplyStatus::kAttachedElsewhere) {
+    absence_duration_.reset();
+  }
+  if (!is_writer_wait(status)) return;
+  if (!is_within_writer_wait(submit_time)) {
+    writer_wait_duration_ = {};
+    absence_duration_.reset();
+  }
+  const Duration interval = is_within_writer_wait(now) ? now - last_wait_time_ : Duration::zero();
+  writer_wait_duration_ += interval;
+  if (status == ReplyStatus::kWaitingForWriter) {
+    absence_duration_ = absence_duration_ ? *absence_duration_ + interval : Duration::zero();
+  }
   last_wait_time_ = now;
 }
 

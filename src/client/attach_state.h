@@ -15,6 +15,10 @@ struct AttachOptions {
   std::optional<uint64_t> previous_generation;
 };
 
+inline bool is_writer_wait(ReplyStatus status) {
+  return status == ReplyStatus::kWaitingForWriter || status == ReplyStatus::kWaitingForDetach;
+}
+
 // The client's side of AttachFence: what authorizes one session's requests.
 class AttachState {
  public:
@@ -26,8 +30,8 @@ class AttachState {
   // The session has sent an attach whose entry may be in the log.
   void record_unknown_outcome() { is_possibly_holder_ = true; }
   void record_owner(Operation operation, const ClientReply& reply);
-  // A request of `submit_time` has been refused with kWaitingForWriter.
-  void record_writer_wait(MonotonicTime submit_time, MonotonicTime now);
+  // Call it for each refusal. `submit_time` is that of its request.
+  void record_writer_wait(ReplyStatus status, MonotonicTime submit_time, MonotonicTime now);
   // These two return whether the request must be sent again at once.
   bool handle_attach_refusal(const ClientReply& reply);
   bool handle_detach_success(const ClientReply& reply);
@@ -59,8 +63,9 @@ class AttachState {
   uint64_t generation_;
   // The volume's latest known owner number.
   uint64_t owner_ = 0;
-  // See kWaitExpiredFlag.
-  Duration writer_wait_duration_{};
+  Duration writer_wait_duration_{};  // See kDetachWaitExpiredFlag.
+  // See kWaitExpiredFlag. Empty while a writer is connected.
+  std::optional<Duration> absence_duration_;
   MonotonicTime last_wait_time_ = MonotonicTime::min();
 };
 

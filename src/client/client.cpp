@@ -147,11 +147,13 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void attach_volume(const std::string& name, bool is_forced,
                      Callback<std::shared_ptr<AttachedVolume>> callback) override {
-    look_up_for_session(
-        name, [this, is_forced, callback = std::move(callback)](Result<proto::Route> route) {
-          if (!route) return callback(tl::unexpected(std::move(route.error())));
-          start_attach(*route, {.is_forced = is_forced}, callback);
-        });
+    const MonotonicTime start_time = context_.runtime.get_time();
+    look_up_for_session(name,
+                        [=, this, callback = std::move(callback)](Result<proto::Route> route) {
+                          if (!route) return callback(tl::unexpected(std::move(route.error())));
+                          start_attach(*route, {.is_forced = is_forced},
+                                       context_.runtime.get_time() - start_time, callback);
+                        });
   }
 
   void open_volume(const std::string& name,
@@ -236,7 +238,8 @@ class NativeClient final : public Client, public ReadSessionSource {
     RouteSource::Handlers handlers{
         .on_address = std::bind_front(&NativeClient::handle_address, this),
         .on_route = std::bind_front(&NativeClient::handle_route, this),
-        .on_deleted = std::bind_front(&NativeClient::handle_deletion, this)};
+        .on_deleted = std::bind_front(&NativeClient::handle_deletion, this),
+        .on_leader_silent = std::bind_front(&NativeClient::probe_primaries, this)};
     return options.shared_routes != nullptr
                ? options.shared_routes->create_source(runtime, options, std::move(handlers))
                : std::make_unique<RouteDirectory>(runtime, options, std::move(handlers));
@@ -296,8 +299,10 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
   void start_attach(const proto::Route& route, const AttachOptions& options,
+                    Duration lookup_duration,
                     const Callback<std::shared_ptr<AttachedVolume>>& callback) {
-    start_session<void>(route, options, {.operation = Operation::kAttach},
+    const auto lookup_ms = static_cast<uint64_t>(lookup_duration / 1ms);
+    start_session<void>(route, options, {.operation = Operation::kAttach, .argument = lookup_ms},
                         [callback](Result<> result, std::shared_ptr<AttachedVolume> volume) {
                           if (result) return callback(std::move(volume));
                           volume.reset();
@@ -336,6 +341,11 @@ class NativeClient final : public Client, public ReadSessionSource {
     if (entry == sessions_.end()) return;
     entry->second->close({ErrorCode::kNotFound,
                           fmt::format("volume '{}' has been deleted", entry->second->get_name())});
+  }
+
+  // Without a leader, nothing tells an idle holder that its primary's probe is unanswered.
+  void probe_primaries() {
+    for (const auto& [volume, session] : sessions_) session->probe_primary();
   }
 
   void tick_links() {

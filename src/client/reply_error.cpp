@@ -17,6 +17,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kNotPrimary, ErrorCode::kUnavailable, "not the primary"},
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
     {ReplyStatus::kWaitingForWriter, ErrorCode::kUnavailable, "possibly in use by another client"},
+    {ReplyStatus::kWaitingForDetach, ErrorCode::kUnavailable, "still attached to another client"},
     {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back or deleted"},
     {ReplyStatus::kWaitingForRepair, ErrorCode::kUnavailable,
      "waiting for an absent copy of a damaged block"},
@@ -31,6 +32,8 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kDamagedOnReachableCopies, ErrorCode::kDamagedOnReachableCopies,
      "damaged on every reachable copy"},
     {ReplyStatus::kSnapshotDeleted, ErrorCode::kNotFound, "the snapshot has been deleted"},
+    {ReplyStatus::kPermitExpired, ErrorCode::kTimeout,
+     "attached to a silent client, and its handover permit may have expired during this attach"},
 });
 
 StatusMeaning get_meaning(ReplyStatus status) {
@@ -47,7 +50,8 @@ std::string_view describe_status(ReplyStatus status) {
 
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {
   const StatusMeaning meaning = get_meaning(status);
-  if (status == ReplyStatus::kAttachedElsewhere || status == ReplyStatus::kFenced) {
+  if (status == ReplyStatus::kAttachedElsewhere || status == ReplyStatus::kFenced ||
+      status == ReplyStatus::kPermitExpired) {
     return {meaning.code, fmt::format("volume '{}' is {}", volume_name, meaning.description)};
   }
   return {meaning.code, fmt::format("volume '{}': offset_bytes={} length_bytes={}: {}", volume_name,

@@ -9,6 +9,9 @@ namespace buddy {
 namespace {
 
 constexpr Duration kProcessReportInterval = 1s;
+// The leader sends a frame every second. The rest of kClientPresenceTimeout is for a reconnect.
+constexpr Duration kLeaderSilenceTimeout = 1500ms;
+constexpr Duration kSilenceReportInterval = 500ms;
 
 // Protobuf rejects a whole message for one string that is not UTF-8.
 bool is_transmittable_name(const std::string& name) {
@@ -26,12 +29,14 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
       handlers_(std::move(handlers)),
       send_timer_(runtime.create_timer([this] { send_requests(); })),
       expiry_timer_(runtime.create_timer([this] { expire_lookups(); })),
+      silence_timer_(runtime.create_timer([this] { check_leader_silence(); })),
       callbacks_(runtime, [](std::function<void()>& callback) { callback(); }),
       connection_(connect_controllers(
           runtime, options.controller_addresses, options.credential,
           {.on_session_started = [this] { start_session(); },
            .on_frame = [this](Frame& frame) { handle_frame(frame); },
            .on_connected = [this](Channel& channel) { send_subscriptions(channel); }})) {
+  if (handlers_.on_leader_silent) silence_timer_->start(kLeaderSilenceTimeout);
   if (options.gateway_name.empty()) return;
   process_report_.mutable_process()->set_name(options.gateway_name);
   process_report_.mutable_process()->set_version(get_product_version());
@@ -85,6 +90,14 @@ void RouteDirectory::unsubscribe(VolumeId volume) {
 void RouteDirectory::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_client_controller_connected",
              "1 while a controller leads and is reachable.", has_session());
+}
+
+void RouteDirectory::check_leader_silence() {
+  const MonotonicTime now = runtime_.get_time();
+  const MonotonicTime deadline = connection_->get_last_receive_time() + kLeaderSilenceTimeout;
+  if (now < deadline) return silence_timer_->start(deadline - now);
+  silence_timer_->start(kSilenceReportInterval);
+  handlers_.on_leader_silent();
 }
 
 void RouteDirectory::expire_lookups() {

@@ -43,6 +43,7 @@ class RouteDirectory final : public RouteSource {
   };
 
   bool has_session() const { return connection_->has_session(); }
+  void check_leader_silence();
   void expire_lookups();
   void send_subscriptions(Channel& channel);
   void start_session();
@@ -80,6 +81,7 @@ class RouteDirectory final : public RouteSource {
 
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> expiry_timer_;
+  std::unique_ptr<Timer> silence_timer_;
   proto::ProcessReport process_report_;
   std::unique_ptr<Timer> report_timer_;  // Only in a gateway.
   CompletionQueue<std::function<void()>> callbacks_;

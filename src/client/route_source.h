@@ -21,6 +21,8 @@ class RouteSource {
     // For subscribed volumes. A route may be older than one that the subscriber knows.
     std::function<void(const proto::Route&)> on_route;
     std::function<void(VolumeId)> on_deleted;
+    // Optional. Runs twice a second while no leader can send routes.
+    std::function<void()> on_leader_silent;
   };
   using RouteCallback = std::function<void(Result<proto::Route>)>;
   using ListCallback = std::function<void(Result<std::vector<std::string>>)>;

@@ -15,13 +15,13 @@ class SharedRoutes::Subscriber : public std::enable_shared_from_this<Subscriber>
 
   const RouteSource::Handlers& get_handlers() const { return handlers_; }
 
-  template <typename Callback, typename Value>
-  void post_event(Callback callback, Value value) {
+  template <typename Callback, typename... Values>
+  void post_event(Callback callback, Values... values) {
     const std::scoped_lock lock(mutex_);
     if (runtime_ == nullptr) return;
     post_(*runtime_, [self = shared_from_this(), callback = std::move(callback),
-                      value = std::move(value)]() mutable {
-      if (self->runtime_ != nullptr) callback(std::move(value));
+                      ... values = std::move(values)]() mutable {
+      if (self->runtime_ != nullptr) callback(std::move(values)...);
     });
   }
 
@@ -42,10 +42,12 @@ class SharedRoutes::Subscriber : public std::enable_shared_from_this<Subscriber>
 class SharedRoutes::Multiplexer {
  public:
   Multiplexer(Runtime& runtime, const ClientOptions& options)
-      : directory_(runtime, options,
-                   {.on_address = std::bind_front(&Multiplexer::handle_address, this),
-                    .on_route = std::bind_front(&Multiplexer::handle_route, this),
-                    .on_deleted = std::bind_front(&Multiplexer::handle_deletion, this)}) {}
+      : directory_(
+            runtime, options,
+            {.on_address = std::bind_front(&Multiplexer::handle_address, this),
+             .on_route = std::bind_front(&Multiplexer::handle_route, this),
+             .on_deleted = std::bind_front(&Multiplexer::handle_deletion, this),
+             .on_leader_silent = std::bind_front(&Multiplexer::handle_leader_silence, this)}) {}
 
   RouteDirectory& get_directory() { return directory_; }
 
@@ -95,6 +97,13 @@ class SharedRoutes::Multiplexer {
     for (const auto& [subscriber, volumes] : subscriptions_) {
       if (!volumes.contains(volume)) continue;
       subscriber->post_event(subscriber->get_handlers().on_deleted, volume);
+    }
+  }
+
+  void handle_leader_silence() {
+    for (const auto& [subscriber, volumes] : subscriptions_) {
+      const auto& handler = subscriber->get_handlers().on_leader_silent;
+      if (handler && !volumes.empty()) subscriber->post_event(handler);
     }
   }
 

@@ -151,6 +151,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     has_io_timed_out_ = false;
   }
   attach_.record_owner(part->operation, reply);
+  if (reply.status != ReplyStatus::kOk) {
+    attach_.record_writer_wait(reply.status, part->request->submit_time,
+                               context_.runtime.get_time());
+  }
   if (std::exchange(part->is_deferred, false)) {
     part->request->awaits_space = false;
     resumable_part_count_ = deferred_parts_.size();
@@ -164,8 +168,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_final_error(*part, reply.status);
   } else if (must_abandon_request(part->request, reply.status)) {
     fail_request(part->request, make_reply_error(name_, *part, reply.status));
-  } else if (part->operation == Operation::kRequestClaim &&
-             reply.status == ReplyStatus::kWaitingForWriter &&
+  } else if (part->operation == Operation::kRequestClaim && is_writer_wait(reply.status) &&
              queue_.has_blocked_control_request()) {
     requeue_claim(part);
   } else if (reply.status == ReplyStatus::kWaitingForSpace) {
@@ -348,6 +351,9 @@ void VolumeSession::send_part(RequestPart& part) {
                        .operation = part.operation,
                        .flags = part.request->flags};
   attach_.authorize_request(header, part.request->submit_time);
+  if (part.operation == Operation::kAttach || part.operation == Operation::kRequestClaim) {
+    header.length_bytes += (part.send_time - part.request->submit_time) / 1ms;
+  }
   // Refused data would congest the links that the failover needs. No primary has epoch 0, so a
   // probe is answered with kNotPrimary or kWrongEpoch.
   part.is_probe = part.operation == Operation::kWrite && last_refusal_ == ReplyStatus::kNotPrimary;
@@ -421,9 +427,6 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   last_refusal_ = reply.status;
   if (part.is_probe && reply.status == ReplyStatus::kWrongEpoch) return send_part(part);
   if (reply.status == ReplyStatus::kWaitingForRepair) queue_.let_claims_overtake(part.request);
-  if (reply.status == ReplyStatus::kWaitingForWriter) {
-    attach_.record_writer_wait(part.request->submit_time, context_.runtime.get_time());
-  }
   if (part.operation == Operation::kAttach && attach_.handle_attach_refusal(reply)) {
     return send_part(part);
   }

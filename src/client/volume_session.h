@@ -51,6 +51,10 @@ class VolumeSession final : public ServerLink::User,
   void close(Error error);
 
   void apply_route(const proto::Route& route);
+  // Pings the primary if its link is idle, which replaces a connection that has been dropped.
+  void probe_primary() {
+    if (route_ && route_->get_primary() != nullptr) route_->get_primary()->probe_server();
+  }
   // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
 

@@ -63,7 +63,8 @@ enum class Operation : uint32_t {
   // Compare-and-swap: attach_generation is the expected current generation, and the reply carries
   // the new one. Repeating a successful attach succeeds again with the same generation. The payload
   // is a WriteClaim or empty. Without a claim, a permit makes the client a standby instead of the
-  // holder, and the reply's payload is then its claim.
+  // holder, and the reply's payload is then its claim. length_bytes is the request's age in
+  // milliseconds, including the lookup of the volume.
   kAttach,
   // Without kReaderFlag, the client also stops reading.
   kDetach,
@@ -82,6 +83,7 @@ enum class Operation : uint32_t {
   kRequestReconnect,
   // The reply's payload is a WriteClaim, which is not granted if the volume is in use. If the
   // request's payload is a ClaimRequest instead of empty, the reply's is a ClaimReport.
+  // length_bytes is as for kAttach.
   kRequestClaim,
   // Reserves the volume for a deletion or a rollback, or fails with kAttachedElsewhere if it has a
   // client. With kForceFlag, only a connected one counts. See kIgnoreAllClients, also for the
@@ -104,7 +106,8 @@ inline constexpr uint32_t kStandbyFlag = 8;
 // kInspect: until its next request, the reader only waits for its users to reconnect.
 inline constexpr uint32_t kIdleFlag = 16;
 // kAttach and kRequestClaim: primaries have answered kWaitingForWriter for kClientPresenceTimeout
-// in total, so only a connected writer counts. Each primary would otherwise restart the wait.
+// in total since one last found a writer connected, so only a connected writer counts. Each primary
+// would otherwise restart the wait.
 inline constexpr uint32_t kWaitExpiredFlag = 32;
 // kRequestClaim: the claim may be for the last writer's reconnect, so its attach must neither use
 // up a permit nor void the claims of standbys.
@@ -112,6 +115,9 @@ inline constexpr uint32_t kLastWriterFlag = 64;
 // kInspect: until the reader's next one, none of its connected users may write. The owner's tag or
 // process may therefore continue through another client, even if this one is the holder.
 inline constexpr uint32_t kNoWriterFlag = 128;
+// kAttach: primaries have answered kWaitingForDetach or kWaitingForWriter for
+// kClientPresenceTimeout in total, so a connected holder causes a final refusal.
+inline constexpr uint32_t kDetachWaitExpiredFlag = 256;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {
@@ -161,6 +167,9 @@ enum class ReplyStatus : uint64_t {
   // A write needs spare space. Its repetitions tell the primary that it still waits, so they must
   // be less than kServerHoldTimeout apart.
   kWaitingForSpace = 9,
+  // Another writer is connected, but may be about to detach. This wait is no evidence of an
+  // absence.
+  kWaitingForDetach = 10,
 
   // Final.
 
@@ -174,6 +183,8 @@ enum class ReplyStatus : uint64_t {
   // The same, but an absent copy may hold it.
   kDamagedOnReachableCopies = 21,
   kSnapshotDeleted = 24,
+  // kAttach: it may have begun under a permit, so its client may expect to become a standby.
+  kPermitExpired = 25,
 };
 
 struct ClientReply {

@@ -32,6 +32,9 @@ class LeaderFollower final : public ControllerConnection {
 
   bool has_session() const override { return session_ != nullptr; }
   uint64_t get_term() const override { return term_; }
+  MonotonicTime get_last_receive_time() const override {
+    return has_session() ? session_->channel->get_last_receive_time() : MonotonicTime::min();
+  }
 
   Error get_last_error() const override {
     const auto is_ready = [](const Link& link) { return link.channel && link.channel->is_ready(); };

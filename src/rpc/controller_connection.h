@@ -31,6 +31,8 @@ class ControllerConnection {
   virtual bool has_session() const = 0;
   // The current session's term. Terms never decrease.
   virtual uint64_t get_term() const = 0;
+  // Of the current session, or MonotonicTime::min() without one.
+  virtual MonotonicTime get_last_receive_time() const = 0;
   // Why there is no session, for error messages.
   virtual Error get_last_error() const = 0;
   // Discards the message if there is no session.

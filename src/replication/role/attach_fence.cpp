@@ -17,6 +17,12 @@ bool has_flag(const ClientRequest& request, uint32_t flag) {
   return (request.flags & flag) != 0;
 }
 
+// Of kAttach and kRequestClaim.
+Duration get_request_age(const ClientRequest& request) {
+  return std::chrono::milliseconds(
+      std::min<uint64_t>(request.length_bytes, kMaxHandoverTimeout / 1ms));
+}
+
 bool is_modification(Operation operation) {
   return operation != Operation::kRead && operation != Operation::kBlockStatus &&
          !AttachFence::is_control_operation(operation);
@@ -122,6 +128,12 @@ void AttachFence::record_scan(Sequence sequence, bool has_later_write) {
   }
 }
 
+ReplyStatus AttachFence::get_scan_status(const PendingRequest& request) const {
+  const ReplyStatus status = check_other_writers(request);
+  if (status == ReplyStatus::kAttachedElsewhere) return ReplyStatus::kWaitingForDetach;
+  return status == ReplyStatus::kOk ? ReplyStatus::kWaitingForWriter : status;
+}
+
 bool AttachFence::may_append(Operation operation) const {
   return operation != Operation::kInspect && !is_reserved() &&
          (operation != Operation::kRequestClaim || newest_.last_owner == 0);
@@ -135,6 +147,8 @@ AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
     if (const auto user = users_.find(request.client); user != users_.end()) {
       user->second.disconnected_owner =
           has_flag(request.header, kNoWriterFlag) ? std::optional(newest_.owner) : std::nullopt;
+      user->second.previous_inspect_time =
+          std::exchange(user->second.last_inspect_time, runtime_.get_time());
     }
     return status;
   }
@@ -320,13 +334,15 @@ bool AttachFence::is_discovering_clients() const {
 
 bool AttachFence::record_change(const PendingRequest& request) {
   const auto previous = std::ranges::find(last_changes_, request.client, &LastChange::client);
+  LastChange change{request.client, request.header.connection_number};
   if (previous != last_changes_.end()) {
-    if (request.header.connection_number < previous->connection_number) return false;
+    if (change.connection_number < previous->connection_number) return false;
+    change.repeated_owner = previous->repeated_owner;
     last_changes_.erase(previous);
   } else if (last_changes_.size() == kMaxRecordedClients) {
     last_changes_.erase(last_changes_.begin());
   }
-  last_changes_.push_back({request.client, request.header.connection_number});
+  last_changes_.push_back(change);
   return true;
 }
 
@@ -345,6 +361,7 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
       return decide_reservation(request, decided_reservation + 1);
     case Operation::kRequestClaim:
       admit_user(request);
+      last_claimant_ = request.client;
       return decide_claim_request(request);
     case Operation::kForgetClients:
       return forget_clients();
@@ -452,8 +469,16 @@ AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) 
     users_[request.client] = {generate_owner()};
     return ReplyStatus::kOk;
   }
-  if (const ReplyStatus status = check_other_writers(request); status != ReplyStatus::kOk)
-    return status;
+  const ReplyStatus status = check_other_writers(request);
+  if (status == ReplyStatus::kAttachedElsewhere) return status;
+  // If the permit expired in an earlier epoch, permit_deadline_ is this one's start.
+  const bool has_missed_permit =
+      is_handover_pending() && !has_permit() && !has_flag(request.header, kForceFlag) &&
+      runtime_.get_time() - get_request_age(request.header) < permit_deadline_;
+  if (has_missed_permit && newest_.client != ClientId{} && newest_.client != request.client) {
+    return ReplyStatus::kPermitExpired;
+  }
+  if (status != ReplyStatus::kOk) return status;
   return replace_holder(request, generate_owner());
 }
 
@@ -472,18 +497,25 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
   // The holder was absent at the grant and has not written since, so it may have reconnected only
   // to detach.
   if (status == ReplyStatus::kAttachedElsewhere && !claim.is_handover() &&
-      !has_flag(request.header, kOtherWriterFlag | kWaitExpiredFlag)) {
-    presence_deadline_ = runtime_.get_time() + kClientPresenceTimeout;
-    return ReplyStatus::kWaitingForWriter;
+      !has_flag(request.header, kOtherWriterFlag | kDetachWaitExpiredFlag)) {
+    return ReplyStatus::kWaitingForDetach;
   }
   if (status != ReplyStatus::kOk) return status;
+  if (require_repetition(request, claim.owner)) return ReplyStatus::kGenerationMismatch;
   Decision decision = replace_holder(request, claim.owner);
-  // The standby of an expired permit also uses up the later ones, whose claims are above its own.
+  // A standby also uses up the permits that were issued during an absence of the holder.
   auto* attachment = std::get_if<Attachment>(&decision);
   if (attachment != nullptr && has_permit_claim && attachment->permit_count > 0 &&
       has_connected_holder())
     replace_permit(*attachment, /*timeout_seconds=*/0);
   return decision;
+}
+
+bool AttachFence::require_repetition(const PendingRequest& request, uint64_t owner) {
+  // record_change has moved the client's entry to the end.
+  return last_claimant_ != ClientId{} && last_claimant_ != request.client &&
+         request.header.attach_generation == newest_.generation &&
+         std::exchange(last_changes_.back().repeated_owner, owner) != owner;
 }
 
 AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
@@ -508,7 +540,7 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
     return ReplyStatus::kInvalidRequest;
   }
   if (timeout_seconds == 0 && !is_handover_pending()) return ReplyStatus::kOk;
-  const bool is_extension = has_permit() && timeout_seconds != 0 && has_connected_holder();
+  const bool is_extension = is_handover_pending() && timeout_seconds != 0 && has_connected_holder();
   permit_deadline_ = runtime_.get_time() + std::chrono::seconds(timeout_seconds);
   Attachment changed = newest_;
   if (changed.last_owner == 0) changed.owner = changed.last_owner = generate_owner();
@@ -590,17 +622,33 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
       is_discovering_clients() && (!writers.empty() || newest_.last_owner > newest_.owner);
   for (const ClientId writer : writers) {
     const ClientPresence presence = clients_.probe_client(writer);
-    if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
+    if (presence == ClientPresence::kConnected) {
+      return !is_rollback && writer == newest_.client && is_idle_holder_unconfirmed(request)
+                 ? ReplyStatus::kWaitingForDetach
+                 : ReplyStatus::kAttachedElsewhere;
+    }
     may_be_alive |= presence != ClientPresence::kAbsent;
   }
-  may_be_alive &=
-      !has_flag(request.header, kWaitExpiredFlag) || runtime_.get_time() < presence_deadline_;
+  may_be_alive &= !has_flag(request.header, kWaitExpiredFlag);
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
 }
 
-bool AttachFence::is_moved_owner(const PendingRequest& request) const {
+bool AttachFence::is_idle_holder_unconfirmed(const PendingRequest& request) const {
+  const User* holder = find_idle_holder();
+  const Duration age = get_request_age(request.header);
+  // The gateway checks the process before each kInspect. The first may have been in flight.
+  return holder != nullptr && age < kClientPresenceTimeout &&
+         holder->previous_inspect_time < runtime_.get_time() - age;
+}
+
+const AttachFence::User* AttachFence::find_idle_holder() const {
   const auto holder = users_.find(newest_.client);
-  if (holder == users_.end() || holder->second.disconnected_owner != newest_.owner) return false;
+  const bool is_idle = holder != users_.end() && holder->second.disconnected_owner == newest_.owner;
+  return is_idle ? &holder->second : nullptr;
+}
+
+bool AttachFence::is_moved_owner(const PendingRequest& request) const {
+  if (find_idle_holder() == nullptr) return false;
   const ClientTable table(newest_.client_records);
   const std::optional<ClientKey> key = table.find_client_key(newest_.owner);
   ByteSpan payload = request.data.span();

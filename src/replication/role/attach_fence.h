@@ -12,7 +12,8 @@
 // A permit raises last_owner to a multiple of kOwnerStride, above every number granted so far. That
 // is the owner_limit of the claims granted while handover_seconds is not 0, so earlier clients
 // cannot void them, and the first of them to attach voids all others. permit_count counts the
-// permits since the last use or revocation, whose claims may displace a live holder.
+// permits since the last use or revocation, whose claims may displace a live holder. Until the
+// holder has left, a further permit only renews the pending one, even if that has expired.
 //
 // Attachment::client_records has the claims that gateways have recorded for their sessions. They do
 // not affect an attach, but one that may still write prevents a reservation without force.
@@ -57,6 +58,8 @@ class AttachFence {
   // it. Until record_scan has the answer, decide_change assumes that one has.
   std::optional<Sequence> find_sequence_to_scan(const PendingRequest& request) const;
   void record_scan(Sequence sequence, bool has_later_write);
+  // The refusal of a request that waits for that scan.
+  ReplyStatus get_scan_status(const PendingRequest& request) const;
 
   // Whether decide_change can return an attachment.
   bool may_append(Operation operation) const;
@@ -93,11 +96,15 @@ class AttachFence {
     bool may_have_ended = false;
     // The volume's owner at this reader's latest kInspect, if that had kNoWriterFlag.
     std::optional<uint64_t> disconnected_owner;
+    // The arrivals of its last two kInspect requests.
+    MonotonicTime previous_inspect_time = MonotonicTime::min();
+    MonotonicTime last_inspect_time = MonotonicTime::min();
   };
 
   struct LastChange {
     ClientId client{};
     uint64_t connection_number = 0;
+    uint64_t repeated_owner = 0;  // See require_repetition.
   };
 
   // Records a reader or a standby, and returns kOk if it may read.
@@ -126,6 +133,9 @@ class AttachFence {
   Decision replace_client_records(std::string client_records) const;
   Decision decide_attach(const PendingRequest& request);
   Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim);
+  // An attach that a killed gateway sent before another client's claim was granted would void that
+  // claim. Returns true once for each attach that may be so old, which only a live client repeats.
+  bool require_repetition(const PendingRequest& request, uint64_t owner);
   // Makes the client the holder as `owner`, if the request expects the current generation.
   Decision replace_holder(const PendingRequest& request, uint64_t owner) const;
   Decision allow_handover(uint64_t timeout_seconds);
@@ -137,6 +147,11 @@ class AttachFence {
   bool is_claim_valid(const WriteClaim& claim) const;
   // kOk unless a writer other than the request's may be alive, and is not to be displaced by force.
   ReplyStatus check_other_writers(const PendingRequest& request) const;
+  // Whether the holder only waits for a process to reconnect, and has not confirmed since the
+  // request began that this process runs.
+  bool is_idle_holder_unconfirmed(const PendingRequest& request) const;
+  // The holder's entry, if the owner has no connection to it. Otherwise null.
+  const User* find_idle_holder() const;
   // Whether the request is for the owner's tag or process, which has no connection to the holder.
   bool is_moved_owner(const PendingRequest& request) const;
   uint64_t generate_owner() const;
@@ -160,10 +175,8 @@ class AttachFence {
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.
   MonotonicTime permit_deadline_;
   MonotonicTime reservation_deadline_;  // Likewise.
-  // Until then kWaitExpiredFlag is no evidence of an absence, because a writer was connected during
-  // the wait.
-  MonotonicTime presence_deadline_ = MonotonicTime::min();
   uint64_t highest_connection_number_ = 0;
+  ClientId last_claimant_{};  // The client that requested a claim last.
   // The bounds of the last write's sequence. The log does not keep the entries that it has applied.
   Sequence min_last_write_ = 0;
   Sequence max_last_write_;

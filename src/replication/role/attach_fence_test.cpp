@@ -54,9 +54,16 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
     return consume_struct(bytes, decoded) && decoded.is_shared_claim_valid != 0;
   }
 
-  ReplyStatus submit_claim(ClientId client, const WriteClaim& claim, uint32_t flags = 0) {
+  ReplyStatus submit_claim_once(ClientId client, const WriteClaim& claim, uint32_t flags = 0) {
     return submit_request(client, {.operation = Operation::kAttach, .flags = flags},
                           encode_claim(claim));
+  }
+
+  // Repeats the attach after kGenerationMismatch, as a live client does.
+  ReplyStatus submit_claim(ClientId client, const WriteClaim& claim, uint32_t flags = 0) {
+    const ReplyStatus status = submit_claim_once(client, claim, flags);
+    return status == ReplyStatus::kGenerationMismatch ? submit_claim_once(client, claim, flags)
+                                                      : status;
   }
 
   ReplyStatus submit_change(ClientId client, Operation operation, uint64_t connection_number,
@@ -158,14 +165,34 @@ TEST_F(AttachFenceTest, ClaimYieldsToTheResumedOwnerAndEndsWithItsWrite) {
   ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
   const WriteClaim other_claim = request_claim(kThirdClient);
   ASSERT_EQ(submit_claim(kClient, claim), ReplyStatus::kOk);
-  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kWaitingForWriter);
-  EXPECT_EQ(submit_claim(kThirdClient, other_claim, kWaitExpiredFlag),
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kWaitingForDetach);
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim, kDetachWaitExpiredFlag),
             ReplyStatus::kAttachedElsewhere);
   fence->record_write(++copy.watermark);
   ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
   EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kFenced);
   start_epoch();
   EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kFenced);
+}
+
+TEST_F(AttachFenceTest, AttachThatMayPrecedeAnotherClaimIsRepeatedOnce) {
+  const WriteClaim claim = request_claim(kClient);
+  const WriteClaim later_claim = request_claim(kThirdClient);
+  EXPECT_EQ(submit_claim_once(kClient, claim), ReplyStatus::kGenerationMismatch);
+  EXPECT_TRUE(is_shared_claim_valid(later_claim));
+  request_claim(kThirdClient);
+  EXPECT_EQ(submit_claim_once(kClient, claim), ReplyStatus::kOk);
+}
+
+TEST_F(AttachFenceTest, OnlyAnAttachThatBeganAfterThePermitFencesAnAbsentHolder) {
+  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  presence = ClientPresence::kAbsent;
+  world.run_for(61s);
+  EXPECT_EQ(submit_request(kThirdClient, {.length_bytes = 1100, .operation = Operation::kAttach}),
+            ReplyStatus::kPermitExpired);
+  EXPECT_EQ(submit_request(kThirdClient, {.length_bytes = 900, .operation = Operation::kAttach}),
+            ReplyStatus::kOk);
 }
 
 TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {

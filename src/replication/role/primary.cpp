@@ -201,7 +201,7 @@ void Primary::change_attachment(PendingRequest request) {
   }
   if (const std::optional<Sequence> sequence = fence_.find_sequence_to_scan(request)) {
     scan_for_writes(*sequence);
-    return send_refusal(request, ReplyStatus::kWaitingForWriter);
+    return send_refusal(request, fence_.get_scan_status(request));
   }
   const auto decision = fence_.decide_change(request, view_.get_lineage().decided_reservation());
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {

@@ -150,7 +150,6 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void connect() {
-    is_reconnect_after_write_ = has_sent_write_;
     host_.set_process_id(proxy_ == Proxy::kForking
                              ? fmt::format("proxy>{}", host_.generate_random() % kProxyChildCount)
                              : process_id_);
@@ -218,18 +217,12 @@ class GuestVolume final : public AttachedVolume {
     silence_timer_->start(kSilenceTimeout);
     Result<Buffer> result = Buffer::copy_from(data);
     const auto request = find_request(reply.cookie);
-    if (reply.error == nbd::kSuccess) {
-      has_finished_write_ |= request->header.command != nbd::kRead;
-    } else {
-      // The attach for an unanswered first write can reach the primary after the next handshake.
-      const bool is_uncertain = reply.error == nbd::kNotPermitted && !is_process_known_ &&
-                                !is_tagged_ && is_reconnect_after_write_ && !has_finished_write_;
+    if (reply.error != nbd::kSuccess) {
       result = make_error(reply.error == nbd::kNoSpace        ? ErrorCode::kNoSpace
                           : reply.error == nbd::kNotPermitted ? ErrorCode::kFenced
                           : reply.error == nbd::kIoError      ? ErrorCode::kDamaged
                                                               : ErrorCode::kProtocolViolation,
-                          "NBD error {}{}", reply.error.value(),
-                          is_uncertain ? kUncertainGuestSuffix : "");
+                          "NBD error {}", reply.error.value());
     }
     finish_request(request, result);
     send_ready_requests();
@@ -314,8 +307,6 @@ class GuestVolume final : public AttachedVolume {
   bool is_refused_ = false;
   bool is_path_lost_ = false;
   bool has_sent_write_ = false;
-  bool has_finished_write_ = false;
-  bool is_reconnect_after_write_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;

@@ -93,6 +93,13 @@ class LiveHolderTest : public ScenarioTest {
     }
   }
 
+  // Drops the holder's connection to the primary without a reset, and attaches the other client.
+  void attach_after_dropped_connection() {
+    get_network().block_connections(holder->host, get_primary().get_host());
+    const auto other_handle = wait_for_result(start_attach(*other));
+    ASSERT_TRUE(other_handle || other_handle.error().code == ErrorCode::kAttachedElsewhere);
+  }
+
   // The other client's first write waits for a holder that has resumed since the claim's grant.
   // Shortly before that wait ends, the holder is cut off for 600 ms. Returns the attach's result.
   Result<> attach_during_short_partition(bool has_failover) {
@@ -131,18 +138,35 @@ TEST_F(LiveHolderTest, ResumedHolderKeepsVolumeInAShortPartition) {
 }
 
 TEST_F(LiveHolderTest, ResumedHolderKeepsVolumeInAShortPartitionDuringAFailover) {
-  check_known_failure(!attach_during_short_partition(/*has_failover=*/true),
-                      "the new primary takes the wait for a connected holder as its absence");
+  EXPECT_FALSE(attach_during_short_partition(/*has_failover=*/true));
 }
 
 TEST_F(LiveHolderTest, IdleHolderWithoutRoutesKeepsVolumeAfterFirewallDropsItsConnection) {
   const auto handle = wait_for_result(start_attach(*holder)).value();
   isolate_holder_from_controllers();
   cluster->run_for(5s);
-  get_network().block_connections(holder->host, get_primary().get_host());
-  const auto other_handle = wait_for_result(start_attach(*other));
-  ASSERT_TRUE(other_handle || other_handle.error().code == ErrorCode::kAttachedElsewhere);
-  check_known_failure(!is_fenced(*handle), "only a route makes an idle holder reconnect");
+  attach_after_dropped_connection();
+  EXPECT_FALSE(is_fenced(*handle));
+}
+
+TEST_F(LiveHolderTest, IdleHolderKeepsVolumeAfterFirewallAlsoDropsItsControllerConnections) {
+  const auto handle = wait_for_result(start_attach(*holder)).value();
+  for (Duration idle_duration = 5s; idle_duration < 6s; idle_duration += 100ms) {
+    cluster->run_for(idle_duration);
+    for (const SimulatedController& controller : cluster->get_controllers()) {
+      get_network().block_connections(holder->host, controller.get_host());
+    }
+    attach_after_dropped_connection();
+  }
+  EXPECT_FALSE(is_fenced(*handle));
+}
+
+TEST_F(LiveHolderTest, IdleHolderKeepsVolumeAfterADroppedConnectionToAPrimaryWithoutALeader) {
+  const auto handle = wait_for_result(start_attach(*holder)).value();
+  isolate_from_controllers(get_primary());
+  cluster->run_for(5s);
+  attach_after_dropped_connection();
+  check_known_failure(!is_fenced(*handle), "only the primary asks the leader to repeat the route");
 }
 
 TEST_F(LiveHolderTest, StandbyWhoseAttachIsDelayedPastItsPermitDoesNotFenceTheHolder) {
@@ -160,7 +184,9 @@ TEST_F(LiveHolderTest, StandbyWhoseAttachIsDelayedPastItsPermitDoesNotFenceTheHo
   get_network().isolate_host(holder->host);
   const auto standby_handle = wait_for_result(attach);
   get_network().heal_partitions();
-  check_known_failure(!is_fenced(*handle), "the attach does not say that it expects a permit");
+  EXPECT_FALSE(is_fenced(*handle));
+  ASSERT_FALSE(standby_handle);
+  EXPECT_EQ(standby_handle.error().code, ErrorCode::kTimeout);
 }
 
 }  // namespace

@@ -85,7 +85,6 @@ void LineageSession::finish_opening(Result<std::shared_ptr<AttachedVolume>> hand
     return advance_later();
   }
   handle_ = std::move(*handle);
-  earliest_fencing_time_ = Duration::max();
   advance();
 }
 
@@ -99,15 +98,12 @@ void LineageSession::advance_handover() {
   if (standby_) {
     if (!requests_.empty()) return;
     handle_ = std::move(standby_);
-    earliest_fencing_time_ = Duration::max();
     client_index_ = 1 - client_index_;
     return client_.count_event("handover");
   }
   is_opening_ = has_competitor_ = true;
-  earliest_fencing_time_ = world_.get_time() + kPermitTimeout;
   const auto on_attached = lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
     is_opening_ = false;
-    if (world_.get_time() < earliest_fencing_time_) earliest_fencing_time_ = Duration::max();
     if (!handle) check_attachment_error(handle.error());
     if (handle && handle_) standby_ = std::move(*handle);
     advance();
@@ -182,9 +178,7 @@ void LineageSession::finish_request(uint64_t number) {
 }
 
 void LineageSession::fail_request(uint64_t number, const Error& error) {
-  if (error.code != ErrorCode::kFenced || world_.get_time() < earliest_fencing_time_) {
-    check_request_error(error);
-  }
+  check_request_error(error);
   end_attempt(number);
   if (is_contention(error)) drop_handles();
   advance_later();

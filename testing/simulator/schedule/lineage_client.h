@@ -127,8 +127,6 @@ class LineageSession {
   bool is_backing_off_ = false;
   bool is_deletion_pending_ = false;
   bool has_competitor_ = false;
-  // An attach that outlasts its handover permit is an ordinary one, and fences an absent holder.
-  Duration earliest_fencing_time_ = Duration::max();
   Lifetime lifetime_;
 };
 

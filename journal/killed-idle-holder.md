@@ -1,0 +1,14 @@
+# A killed idle holder made the next client's export read-only
+
+**Found by** the project's own list of known issues.
+
+**Cause.** A gateway checks its [idle holder's](idle-guest-lost-its-volume.md) process every 0.5 s. The primary refused another
+gateway's claim on a check from before the kill.
+
+**Fix.** The primary refuses only after two reports of that gateway have arrived since the request began, because the
+first may have been in flight. Until then, and for at most 3 s, the request waits. A pidfd was not built, because it would only
+shorten the interval.
+
+**Cost.** While a volume has an idle holder, a handshake on another gateway waits for two checks, about 1 s.
+
+**Test.** `test_killed_idle_holder_keeps_no_client_of_another_gateway_out`, which fails on de6a1c4.
