@@ -159,7 +159,8 @@ def write_backup(uri: str, earlier: str | None, backing_file: str, path: str) ->
     try:
         snapshot_id, earlier_id = open_snapshot(source, uri, earlier)
         if earlier_id is None:
-            run_qemu_img("convert", "-f", "raw", "-O", "qcow2", "-t", "writeback", uri, path)
+            # With any other cache mode, qemu-img flushes only at its exit, and ignores errors.
+            run_qemu_img("convert", "-f", "raw", "-O", "qcow2", "-t", "writethrough", uri, path)
         else:
             write_changes(source, backing_file, path)
         # Made before the check, so that a modification of the chain after it voids the label.
@@ -211,8 +212,10 @@ def create_output(output_file: str) -> Iterator[str]:
     try:
         # A program of an interrupted backup may still have the old file open.
         Path(partial_file).unlink(missing_ok=True)
-        yield partial_file
-        sync_path(partial_file)
+        # Only a descriptor that is already open reports an error that QEMU has seen and ignored.
+        with open(partial_file, "xb") as image:
+            yield partial_file
+            os.fsync(image)
         os.rename(partial_file, output_file)
         sync_path(directory)
     finally:

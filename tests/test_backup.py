@@ -177,3 +177,19 @@ def test_failed_backup_ends_its_connection_with_a_disconnect_request(backups):
     assert result.returncode == 1 and b"absent" in result.stderr
     magic, _, command = struct.unpack(">IHH", sent_path.read_bytes()[-28:-20])
     assert (magic, command) == (raw_nbd.REQUEST_MAGIC, raw_nbd.COMMAND_DISCONNECT)
+
+
+@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs loop devices")
+def test_backup_fails_if_its_disk_reports_an_error_at_writeback(backups):
+    backups.cluster.write_volume("disk", os.urandom(8 * MIB))
+    backups.cluster.run("snapshot", "create", "disk@full")
+    # XFS on a thin device with 5 MiB free. Unlike ext4, it continues after a failed data write.
+    script = """mkdir pool output; mount -t tmpfs -o size=128m none pool
+        truncate -s 320M pool/image; mkfs.xfs -q pool/image; mount -o loop pool/image output
+        fallocate -l $(($(df -B1M --output=avail pool | tail -1) - 5))M pool/filler
+        "$@" output/backup || echo failed; ls output"""
+    result = subprocess.run(
+        ["unshare", "--mount", "sh", "-ec", script, "sh", "/usr/bin/python3", SCRIPT,
+         backups.cluster.get_uri("disk@full")],
+        cwd=backups.directory, capture_output=True, text=True, check=True)
+    assert result.stdout == "failed\n" and "No space left on device" in result.stderr
