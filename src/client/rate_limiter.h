@@ -11,6 +11,8 @@ namespace buddy {
 // passes.
 class RateLimiter {
  public:
+  static constexpr Duration kBurstDuration = 100ms;
+
   // 0 is unlimited. A change refills the bucket.
   void set_rate(uint64_t amount_per_second) {
     if (amount_per_second != amount_per_second_) refill_time_ = {};
@@ -26,15 +28,17 @@ class RateLimiter {
     return std::max(refill_time_ - now - kBurstDuration, Duration::zero());
   }
 
+  // How long `amount` takes at the rate.
+  Duration get_duration(uint64_t amount) const {
+    if (!is_limited()) return Duration::zero();
+    return from_seconds(static_cast<double>(amount) / static_cast<double>(amount_per_second_));
+  }
+
   void consume(MonotonicTime now, uint64_t amount) {
-    if (!is_limited()) return;
-    const double seconds = static_cast<double>(amount) / static_cast<double>(amount_per_second_);
-    refill_time_ = std::max(refill_time_, now) + from_seconds(seconds);
+    if (is_limited()) refill_time_ = std::max(refill_time_, now) + get_duration(amount);
   }
 
  private:
-  static constexpr Duration kBurstDuration = 100ms;
-
   uint64_t amount_per_second_ = 0;
   MonotonicTime refill_time_{};
 };

@@ -36,7 +36,12 @@ void VolumeThrottle::consume(MonotonicTime now, uint64_t operation_count, uint64
   const std::lock_guard lock(limiters_->mutex);
   limiters_->operations.consume(now, operation_count);
   limiters_->bytes.consume(now, size_bytes);
-  send_time_ = now + limiters_->get_delay(now);
+  const int64_t session_count = limiters_.use_count() - (shared_ != nullptr ? 1 : 0);
+  const Duration duration = std::max(limiters_->operations.get_duration(operation_count),
+                                     limiters_->bytes.get_duration(size_bytes));
+  send_time_ =
+      std::min(now + limiters_->get_delay(now),
+               std::max(send_time_, now - RateLimiter::kBurstDuration) + session_count * duration);
 }
 
 }  // namespace buddy

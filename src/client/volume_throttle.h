@@ -32,7 +32,8 @@ class SharedRateLimits {
 };
 
 // Enforces a volume's limits for one session. After each request, the session waits for the shared
-// debt as of that request, so that no session can starve another.
+// debt as of that request, but no longer than an equal share of the limits requires. Thus no
+// session can starve another, and an unused share goes to the others.
 class VolumeThrottle {
  public:
   // `shared` is optional, and outlives this object.
