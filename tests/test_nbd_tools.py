@@ -156,3 +156,9 @@ def test_resize_and_delete_reach_open_export(cluster):
     with pytest.raises(nbd.Error):
         old_handle.pread(512, 0)
     assert not old_handle.aio_is_ready()
+
+
+def test_libnbd_sends_unaligned_requests(cluster):
+    cluster.create_volume("unaligned")
+    cluster.write_volume("unaligned", b"abc", 4095)
+    assert cluster.read_volume("unaligned", 5, 4094) == b"\0abc\0"

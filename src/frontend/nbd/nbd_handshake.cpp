@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxOptionBytes = 64 * kKiB;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
-constexpr uint32_t kMinimumBlockBytes = 512;
+constexpr uint32_t kMinimumBlockBytes = 1;
 constexpr std::string_view kMalformedOption = "the option's data is malformed";
 
 std::string to_string(ByteSpan bytes) {

@@ -19,7 +19,7 @@ TEST_F(NbdHandshakeTest, InfoAndListDoNotAttach) {
                   FieldsAre(nbd::kReplyServer, "\0\0\0\5other"s), FieldsAre(nbd::kReplyAck, "")));
   EXPECT_THAT(client.request_export("disk", nbd::kOptionInfo),
               ElementsAre(FieldsAre(nbd::kReplyInfo, "\0\0\0\0\0\0\0\x10\0\0\x09\x6d"s),
-                          FieldsAre(nbd::kReplyInfo, "\0\3\0\0\2\0\0\0\x10\0\2\0\0\0"s),
+                          FieldsAre(nbd::kReplyInfo, "\0\3\0\0\0\1\0\0\x10\0\2\0\0\0"s),
                           FieldsAre(nbd::kReplyAck, "")));
   EXPECT_TRUE(cluster.attach_force_flags.empty());
 }
