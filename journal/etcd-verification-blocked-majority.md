@@ -24,7 +24,16 @@ The original case then stalled for 3.2 to 3.3 s (three runs, one machine with a 
 1 s without any verification. Each run still logged one refusal of an invalid file, probably the new leader's
 incomplete one, which the child also inspects at an unrelated rename.
 
+## The remaining 3 s
+
+One installation has three renames, and each waited again: for a probe of the silent leader, or for the delay of that
+refusal. The child now repeats no probe within 2 s of finding its vote needed, and delays only a repeated refusal.
+From the leader's pause to a controller's next commit took 2.76, 2.79 and 3.75 s before, and 1.21, 1.24 and 1.27 s after
+(one machine, load average near 65, not alternating). The remaining second is the one timeout that tells a failed leader
+from a slow one.
+
 ## Test
 
+`ReceivedDatabaseTest.MemberWhoseVoteIsNeededWaitsOnlyOnce`, and
 `test_lagging_member_keeps_a_valid_database_whose_sender_stops_answering`. Its first version paused the leader 10 ms
 after the child's first commit, and passed without the fix. It now waits for the child's second connection.

@@ -177,18 +177,38 @@ def test_lagging_member_never_receives_a_damaged_database(create_cluster):
     assert read_key(cluster, "etcd-3", RECORD_KEY) == expected
 
 
-def test_lagging_member_waits_while_only_a_damaged_member_runs(create_cluster):
-    cluster = create_cluster("--servers", 2)
+def leave_lagging_member_with_damaged_leader(cluster):
+    """Returns the leader, the killed intact member, and RECORD_KEY's value."""
     leader, expected = damage_leader_of_lagging_member(cluster)
     intact_member, = set(MEMBERS) - {leader, "etcd-3"}
     cluster.kill(intact_member)
     cluster.resume("etcd-3")
     wait_until(lambda: "etcd_received_database_refused" in read_log(cluster, "etcd-3"),
                "etcd-3 refuses the database")
+    return leader, intact_member, expected
+
+
+def test_lagging_member_waits_while_only_a_damaged_member_runs(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    leader, intact_member, expected = leave_lagging_member_with_damaged_leader(cluster)
     # The intact member then needs etcd-3 for a majority, so no third member confirms its database.
     cluster.kill(leader)
     cluster.start(leader, intact_member)
     assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
+
+
+def test_intact_member_returns_beside_a_damaged_leader_and_a_lagging_member(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    _, intact_member, expected = leave_lagging_member_with_damaged_leader(cluster)
+    cluster.start(intact_member)
+    with connect_member(cluster, "etcd-3") as connection:
+        def restart_and_read():
+            if not cluster.get_processes()["etcd-3"]["pid"]:
+                cluster.start("etcd-3")  # As its unit does.
+            return try_call(connection, "kv/range", key=encode_key(RECORD_KEY))
+
+        assert wait_until(restart_and_read, "etcd-3 serves")["kvs"][0]["value"] == expected
+    assert read_key(cluster, intact_member, RECORD_KEY) == expected
 
 
 def test_status_reports_a_lagging_member(create_cluster):

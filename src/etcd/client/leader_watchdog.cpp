@@ -107,20 +107,41 @@ class ProbingWatchdog final : public LeaderWatchdog {
               });
       log_event(LogLevel::kWarning, "etcd_election_requested", "candidate={} term={} error=\"{}\"",
                 member->name, leader.term + 1, result ? "" : result.error().message);
-      const Duration timeout =
-          &follower == &followers.back() ? kCallTiming.timeout : kProbeInterval;
+      Duration timeout = kCallTiming.timeout;
+      if (&follower != &followers.back()) {
+        // The voter also syncs before it answers, probably for as long as the candidate has.
+        HttpsClient& voter = *clients_[followers.back().endpoint_index];
+        timeout =
+            kProbeInterval + (result ? 2 * wait_for_vote_request(voter, leader.identifier) : 0ns);
+      }
       if (wait_for_leader(*clients_[follower.endpoint_index], leader.term++, timeout)) {
         return on_replaced_(follower.endpoint_index);
       }
     }
   }
 
+  // A candidate requests votes after a sync, and `voter` then reports no leader. Returns the
+  // duration of the wait.
+  Duration wait_for_vote_request(HttpsClient& voter, uint64_t old_leader) const {
+    const MonotonicTime start_time = environment_.get_time();
+    wait_for_status(voter, kCallTiming.timeout,
+                    [&](const MemberStatus& status) { return status.leader != old_leader; });
+    return environment_.get_time() - start_time;
+  }
+
   bool wait_for_leader(HttpsClient& client, uint64_t old_term, Duration timeout) const {
+    return wait_for_status(client, timeout, [&](const MemberStatus& status) {
+      return status.term > old_term && status.leader != 0;
+    });
+  }
+
+  bool wait_for_status(HttpsClient& client, Duration timeout,
+                       const std::function<bool(const MemberStatus&)>& condition) const {
     const auto deadline = environment_.get_time() + timeout;
     while (environment_.get_time() < deadline) {
       const Result<MemberStatus> status = fetch_member_status(client, kCallTiming);
       if (!status) return false;
-      if (status->term > old_term && status->leader != 0) return true;
+      if (condition(*status)) return true;
       environment_.sleep_for(kElectionPollInterval);
     }
     return false;

@@ -272,9 +272,18 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   const auto promote_member = [&] {
     if (auto peers = MemberPeers::create(options, *self)) peers->promote_until_voter();
   };
-  bool is_vote_needed = false;
-  const Result<> hook = install_rename_hook(
-      [&] { return remove_unverified_databases(options, *self, is_vote_needed); }, promote_member);
+  ReceivedDatabaseVerifier verifier(options, *self);
+  const auto verify_databases = [&] {
+    Result<> result = verifier.remove_unverified_databases();
+    if (!verifier.is_blocking_another_member()) return result;
+    log_event(LogLevel::kError, "etcd_member_exiting",
+              "name={} reason=\"its leader's database is damaged, and a waiting member can start "
+              "only after this one has restarted\"",
+              self->name);
+    flush_daemon_log();
+    _exit(EXIT_FAILURE);  // The kernel then kills etcd.
+  };
+  const Result<> hook = install_rename_hook(verify_databases, promote_member);
   if (!hook) return hook.error();
   Result<std::vector<std::string>> arguments =
       MemberLauncher(options, *program, *self).prepare_start();

@@ -18,6 +18,11 @@ namespace fs = std::filesystem;
 
 // The leader repeats a failed transfer at its next heartbeat.
 constexpr Duration kRefusalDelay = 1s;
+// The installation of one database causes several renames, and a probe of a silent member delays
+// each.
+constexpr Duration kMinProbeInterval = 2s;
+// A launcher that is about to start also waits briefly.
+constexpr int kMaxBlockingRefusalCount = 3;
 constexpr Duration kHealthPollInterval = 100ms;
 
 Result<DatabaseSummary> inspect_database_file(const fs::path& path) {
@@ -38,19 +43,26 @@ bool is_majority_running(const std::vector<MemberReport>& peers) {
          std::ssize(peers) + 1;
 }
 
+}  // namespace
+
 // Members that cannot commit without this one cannot confirm their leader's log either, and need
 // this one's vote. That can begin during the verification, which is then left to time out.
-Result<> verify_sender(const EtcdMemberOptions& options, const EtcdMember& self,
-                       bool& is_vote_needed) {
-  Result<MemberPeers> peers = MemberPeers::create(options, self);
+Result<> ReceivedDatabaseVerifier::verify_sender() {
+  if (clock_.get_time() < next_probe_time_) return {};
+  Result<MemberPeers> peers = MemberPeers::create(options_, self_);
   RETURN_IF_ERROR(peers);
+  const auto set_vote_needed = [this](bool is_needed) {
+    if (is_needed) next_probe_time_ = clock_.get_time() + kMinProbeInterval;
+    return is_vote_needed_ = is_needed;
+  };
   // After it has accepted a file, this member takes part in commits, so those prove nothing.
-  if (is_vote_needed && !is_majority_running(peers->fetch_reports())) return {};
-  is_vote_needed = !peers->is_majority_healthy();
-  if (is_vote_needed) return {};
+  if (set_vote_needed((is_vote_needed_ && !is_majority_running(peers->fetch_reports())) ||
+                      !peers->is_majority_healthy())) {
+    return {};
+  }
 
   const auto is_damaged = std::make_shared<std::atomic<bool>>(false);
-  std::packaged_task<Result<>()> task([options, self, is_damaged] {
+  std::packaged_task<Result<>()> task([options = options_, self = self_, is_damaged] {
     return MemberPeers::create(options, self).and_then([&](MemberPeers task_peers) {
       return task_peers.verify_leader_database([&] { *is_damaged = true; });
     });
@@ -58,8 +70,7 @@ Result<> verify_sender(const EtcdMemberOptions& options, const EtcdMember& self,
   std::future<Result<>> verification = task.get_future();
   std::thread(std::move(task)).detach();
   const auto is_unverifiable = [&] {
-    is_vote_needed = !peers->is_majority_healthy() && !*is_damaged;
-    return is_vote_needed;
+    return set_vote_needed(!peers->is_majority_healthy() && !*is_damaged);
   };
   while (verification.wait_for(kHealthPollInterval) != std::future_status::ready) {
     if (is_unverifiable()) return {};
@@ -68,25 +79,40 @@ Result<> verify_sender(const EtcdMemberOptions& options, const EtcdMember& self,
   return result || is_unverifiable() ? Result<>() : result;
 }
 
-}  // namespace
+bool ReceivedDatabaseVerifier::has_waiting_peer() const {
+  Result<MemberPeers> peers = MemberPeers::create(options_, self_);
+  return peers && std::ranges::count(peers->fetch_reports(), MemberState::kUnproven,
+                                     &MemberReport::state) > 0;
+}
 
-Result<> remove_unverified_databases(const EtcdMemberOptions& options, const EtcdMember& self,
-                                     bool& is_vote_needed) {
-  const auto start_time = std::chrono::steady_clock::now();
-  const MemberDirectory directory(options.data_directory);
+Result<> ReceivedDatabaseVerifier::remove_unverified_databases() {
+  const MemberDirectory directory(options_.data_directory);
   const auto paths = directory.list_received_databases();
   RETURN_IF_ERROR(paths);
   for (const fs::path& path : *paths) {
     const Result<> file = verify_received_file(path, directory);
     // Also for a damaged file, because it moves the leadership to an intact member.
-    const Result<> sender = verify_sender(options, self, is_vote_needed);
-    if (file && sender) continue;
+    const Result<> sender = verify_sender();
+    if (file && sender) {
+      has_refused_ = false;
+      blocking_refusal_count_ = 0;
+      continue;
+    }
     log_event(LogLevel::kError, "etcd_received_database_refused", "name={} reason=\"{}\"",
-              self.name, (file ? sender : file).error().message);
-    std::this_thread::sleep_until(start_time + kRefusalDelay);
+              self_.name, (file ? sender : file).error().message);
+    // The first refused file may be incomplete, and the suspended rename that of an accepted one.
+    if (std::exchange(has_refused_, true)) {
+      clock_.sleep_for(kRefusalDelay);
+      blocking_refusal_count_ =
+          is_vote_needed_ && has_waiting_peer() ? blocking_refusal_count_ + 1 : 0;
+    }
     return directory.remove_received_databases();
   }
   return {};
+}
+
+bool ReceivedDatabaseVerifier::is_blocking_another_member() const {
+  return blocking_refusal_count_ >= kMaxBlockingRefusalCount;
 }
 
 }  // namespace buddy
