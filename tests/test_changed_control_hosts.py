@@ -1,0 +1,50 @@
+"""Controllers that are added, and etcd members whose addresses change."""
+
+import re
+
+from control_plane import confirm_restore
+from etcd_members import CONTROLLERS
+from harness import wait_until
+from known_bugs import check_known_bug, known_bug
+
+
+@known_bug("the sole survivor keeps its previous peer address, so no member can join it")
+def test_members_join_a_sole_survivor_at_a_new_address(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    previous_port = cluster.get_processes()["etcd-3"]["first_port"]
+    cluster.kill("etcd-3", *CONTROLLERS)
+    cluster.destroy("etcd-1", "etcd-2")
+    path = cluster.directory / "topology.toml"
+    path.write_text(path.read_text().replace(f"etcd.port = {previous_port}", "etcd.port = 11000"))
+    cluster.start("etcd-3", "--flag", "sole-survivor")
+    cluster.start(*CONTROLLERS)
+    confirm_restore(cluster)
+    result = cluster.run("cluster", "start", "--dir", cluster.directory, "etcd-1", "etcd-2",
+                         check=False)
+    wait_until(lambda: not cluster.get_processes()["etcd-1"]["pid"] or
+               cluster.run("status", "--wait", "1s", check=False).returncode == 0,
+               "etcd-1 has exited, or every member is up")
+    with check_known_bug():
+        assert cluster.get_processes()["etcd-1"]["pid"], result.stderr
+
+
+@known_bug("a standby controller that no server knows counts as up", is_intermittent=True)
+def test_status_reports_controllers_that_no_server_knows(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    names = [*cluster.get_processes("server")]
+    cluster.kill(*names, *CONTROLLERS[1:])
+    path = cluster.directory / "topology.toml"
+    topology = path.read_text()
+    # The servers run with their files from before two [[controller]] entries were added.
+    entries = re.findall(r"\[\[controller\]\][^[]*", topology)
+    path.write_text(topology.replace("".join(entries[1:]), ""))
+    cluster.start(*names)
+    path.write_text(topology)
+    wait_until(lambda: all(server["state"] == "up" for server in cluster.get_servers().values()),
+               "every server has registered")
+    cluster.start(*CONTROLLERS[1:])
+    wait_until(lambda: all(process["state"] != "down"
+                           for process in cluster.get_status()["processes"]), "every process runs")
+    with check_known_bug():
+        wait_until(lambda: "controller-2" in " ".join(cluster.get_status()["warnings"]),
+                   "a finding names controller-2", timeout_seconds=15)
