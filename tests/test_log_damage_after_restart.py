@@ -2,12 +2,10 @@
 
 import os
 
-from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, get_store
 from test_store_damage import list_quarantined_stores, write_zeros
 
 
-@known_bug("recovery ignores the header copies of an earlier session's batch with corrupt data")
 def test_restarted_store_survives_a_damaged_header_and_data_block(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "1G")
     server = cluster.create_volume("disk")["buddy"]
@@ -24,5 +22,4 @@ def test_restarted_store_survives_a_damaged_header_and_data_block(create_cluster
 
     cluster.start(server)
     assert cluster.read_volume("disk", len(blocks) * BLOCK_BYTES) == b"".join(blocks)
-    with check_known_bug():
-        assert list_quarantined_stores(store) == []
+    assert list_quarantined_stores(store) == []

@@ -16,6 +16,7 @@ from test_damage import BLOCK_BYTES, corrupt_block, get_store
 
 # In the superblock: after the envelope and nine 64-bit fields. See docs/storage-format.md.
 MANIFEST_POINTER_OFFSET = 24 + 9 * 8
+SEAL_OFFSET = 12 * BLOCK_BYTES
 READ_WAIT_MILLISECONDS = 5000
 OLD_BLOCK, NEW_BLOCK = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
 
@@ -100,7 +101,7 @@ def damage_last_write(cluster, damage_store):
 @pytest.mark.parametrize("damage_store", [
     corrupt_block,
     zero_header,
-    pytest.param(zero_batch, marks=known_bug("a last batch that is lost whole leaves no evidence",
+    pytest.param(zero_batch, marks=known_bug("a batch that is lost before its seal leaves no trace",
                                              is_intermittent=True)),
 ])
 def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster, damage_store):
@@ -122,11 +123,26 @@ def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster, damage_st
 
 
 def zero_log_from_block(path, block):
-    """Also erases the confirming batch, if the store had time to write it."""
+    """Also erases the confirming batch and the seal, if the store had time to write them."""
+    write_zeros(path, SEAL_OFFSET, BLOCK_BYTES)
     write_zeros(path, path.read_bytes().index(block), 32 * BLOCK_BYTES)
 
 
-def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster):
+def zero_log_from_batch(path, block):
+    """Leaves the seal as the only evidence of the batch."""
+    write_zeros(path, path.read_bytes().index(block) - BLOCK_BYTES, 32 * BLOCK_BYTES)
+
+
+def is_sealed(path, block):
+    content = path.read_bytes()
+    # In a seal and in a batch header, the batch number follows the envelope and the session.
+    sealed_end, batch_number = (struct.unpack_from("<Q", content, offset + 32)[0]
+                                for offset in (SEAL_OFFSET, content.index(block) - BLOCK_BYTES))
+    return batch_number < sealed_end
+
+
+@pytest.mark.parametrize("damage_store", [zero_log_from_block, zero_log_from_batch])
+def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster, damage_store):
     cluster = create_cluster("--servers", 3)
     volume = cluster.create_volume("disk")
     survivor, partner = volume["buddy"], volume["primary"]
@@ -136,8 +152,10 @@ def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster):
         # A heartbeat with the last write's position would get the store quarantined.
         cluster.kill(*controllers)
         handle.pwrite(NEW_BLOCK, 0)
+        store = get_store(cluster, survivor)
+        wait_until(lambda: is_sealed(store, NEW_BLOCK), "the last write is sealed")
         cluster.kill(survivor, partner)
-        zero_log_from_block(get_store(cluster, survivor), NEW_BLOCK)
+        damage_store(store, NEW_BLOCK)
         cluster.start(*controllers, survivor)
 
         def is_wait_reported():
@@ -184,25 +202,26 @@ def read_unreadable_last_write(create_cluster):
             yield cluster, partner, file, handle, buffer, cookie
 
 
-def verify_unreadable_last_write(create_cluster):
-    """Returns whether the server with the read error had to restart before the read."""
+def poll_command(handle, cookie):
+    handle.poll(READ_WAIT_MILLISECONDS if handle.aio_in_flight() else 0)
+    return handle.aio_command_completed(cookie)
+
+
+def verify_unreadable_last_write(create_cluster, is_restarted):
+    """If `is_restarted`, the server with the read error restarts when that error has ended."""
     with read_unreadable_last_write(create_cluster) as state:
         cluster, partner, file, handle, buffer, cookie = state
         file.unreadable_data = None
-        if handle.aio_in_flight():
-            handle.poll(READ_WAIT_MILLISECONDS)
-        needs_restart = handle.aio_in_flight() > 0
-        cluster.kill(partner)
-        cluster.start(partner)
-        while not handle.aio_command_completed(cookie):
-            handle.poll(-1)
+        if is_restarted:
+            cluster.kill(partner)
+            cluster.start(partner)
+        wait_until(lambda: poll_command(handle, cookie), "the volume serves")
         assert buffer.to_bytearray() == NEW_BLOCK
-    return needs_restart
 
 
 @in_private_namespaces
 def test_truncated_copy_does_not_override_a_partner_with_a_read_error(create_cluster):
-    verify_unreadable_last_write(create_cluster)
+    verify_unreadable_last_write(create_cluster, is_restarted=True)
 
 
 @in_private_namespaces
@@ -210,16 +229,11 @@ def test_forced_vouch_releases_a_pair_with_an_unreadable_last_write(create_clust
     with read_unreadable_last_write(create_cluster) as (cluster, _, _, handle, _, cookie):
         def vouch_and_poll():
             cluster.run("vouch", "--force")
-            handle.poll(READ_WAIT_MILLISECONDS if handle.aio_in_flight() else 0)
-            return handle.aio_command_completed(cookie)
+            return poll_command(handle, cookie)
 
         wait_until(vouch_and_poll, "the volume serves")
 
 
-@known_bug("a block of the log's tail that was unreadable at the start is not read again",
-           is_intermittent=True)
 @in_private_namespaces
 def test_partner_of_a_truncated_copy_serves_when_its_read_error_ends(create_cluster):
-    needs_restart = verify_unreadable_last_write(create_cluster)
-    with check_known_bug():
-        assert not needs_restart
+    verify_unreadable_last_write(create_cluster, is_restarted=False)

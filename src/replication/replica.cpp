@@ -103,6 +103,8 @@ void Replica::poll() {
   if (auto* proposal = find_role<Proposal>()) advance_proposal(*proposal);
   requester_.expire_failures();
   if (find_role<Proposal>() != nullptr) return;
+  // Once a configuration has started after a damaged entry, start_sequence must not fall again.
+  if (is_restarted_ && !has_role()) host_.get_store().reload_tail(volume_);
 
   if (const auto* buddy = find_role<BuddyLog>();
       buddy != nullptr && !is_member() && !buddy->get_link().is_reachable() &&
@@ -464,7 +466,7 @@ void Replica::try_accept_prepare() {
   if (prepare.is_other_member != 0 && prepare.is_proposer_truncated != 0 && copy != nullptr &&
       find_last_damaged_sequence(*copy) > prepare.start_sequence + received->tail.size()) {
     log_event(LogLevel::kError, "last_write_unreadable",
-              "volume={} action=\"restart this server when its disk reads again\"", volume_);
+              "volume={} action=\"repair this disk, or run `buddy vouch --force`\"", volume_);
     return refuse(PrepareOutcome::kRefused);
   }
   if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 && copy != nullptr &&

@@ -15,7 +15,8 @@ Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& han
       run_output{geometry, cache, table, page_writer},
       cleaner(device, geometry, table, pool),
       merger(device, run_output, data_writer, cleaner, progress, handlers.on_damage_found),
-      reader(device, cache, log) {}
+      reader(device, cache, log),
+      tail_reloader(runtime, device, copies) {}
 
 void Engine::commit_changes(Changes& changes, Commit commit) {
   log_watermarks();

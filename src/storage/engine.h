@@ -4,6 +4,7 @@
 
 #include "storage/block_reader.h"
 #include "storage/index_merger.h"
+#include "storage/tail_loader.h"
 
 namespace buddy::storage {
 
@@ -48,6 +49,7 @@ struct Engine {
   IndexMerger merger;
   BlockReader reader;
   CopyTable copies;
+  TailReloader tail_reloader;
   // Deleting a copy takes constant time: its runs come here, and later checkpoints reclaim them.
   std::vector<std::shared_ptr<SortedRun>> dropped_runs;
   std::vector<BlockPointer> table_pages;

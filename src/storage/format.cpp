@@ -12,6 +12,7 @@ enum class Magic : uint32_t {
   kSuperblock = 0x42534442,  // "BDSB"
   kBatch = 0x474c4442,       // "BDLG"
   kManifest = 0x464d4442,    // "BDMF"
+  kSeal = 0x4c534442,        // "BDSL"
 };
 
 // Precedes each encoded structure. The checksum covers the rest of the envelope and the payload.
@@ -131,6 +132,17 @@ bool Operation::is_valid() const {
   }
 }
 
+std::optional<uint64_t> Superblock::find_session(uint64_t batch_number) const {
+  if (batch_number >= session_first_batch) return session;
+  for (const SessionStart& start : earlier_sessions) {
+    if (start.session != 0 && batch_number >= start.first_batch) return start.session;
+  }
+  return std::nullopt;
+}
+
+// A power loss cannot tear one sector.
+static_assert(sizeof(Envelope) + sizeof(Superblock) <= 512);
+
 Buffer encode_superblock(const Superblock& superblock) {
   Buffer block = allocate_zeroed_block();
   Encoder encoder(block.span());
@@ -183,6 +195,21 @@ std::optional<BatchHeader> decode_batch_header(ByteSpan bytes, uint64_t log_secr
   }
   if (get_envelope_version(bytes) < 3) header.data_offset_blocks = 2;
   return header;
+}
+
+Buffer encode_log_seal(const LogSeal& seal, uint64_t log_secret) {
+  Buffer block = allocate_zeroed_block();
+  Encoder encoder(block.span());
+  encoder.append_bytes(encode_struct(seal));
+  encoder.write_envelope(Magic::kSeal, log_secret);
+  return block;
+}
+
+std::optional<LogSeal> decode_log_seal(ByteSpan block, uint64_t log_secret) {
+  Result<ByteSpan> payload = decode_envelope(block, Magic::kSeal, log_secret);
+  LogSeal seal;
+  if (!payload || !consume_struct(*payload, seal)) return std::nullopt;
+  return seal;
 }
 
 std::vector<std::byte> encode_manifest(const Manifest& manifest) {

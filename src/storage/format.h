@@ -26,6 +26,8 @@ using SegmentIndex = uint32_t;
 inline constexpr Location kMaxLocation = (Location{1} << 40) - 1;
 // Holds nothing, and is written to find a device on which only writes hang.
 inline constexpr Location kProbeLocation = 4;
+// Holds the LogSeal.
+inline constexpr Location kSealLocation = 12;
 // In place of a data block's location: its content is lost.
 inline constexpr Location kDamagedLocation = 1;
 inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
@@ -187,6 +189,11 @@ struct LogCursor {
   StorePosition position = 0;
 };
 
+struct SessionStart {
+  uint64_t session = 0;  // 0 in an unused element.
+  uint64_t first_batch = 0;
+};
+
 struct Superblock {
   DiskId disk_id{};
   // Seeds the checksums of batch headers, so that volume data can never pass for one.
@@ -201,6 +208,12 @@ struct Superblock {
   BlockPointer manifest;
   // If not 0, the session's first group sets CopyState::is_truncated. Absent before version 4.
   uint64_t has_truncated_copies = 0;
+  // The latest sessions that have added batches, the latest first. Earlier programs omit them.
+  std::array<SessionStart, 16> earlier_sessions{};
+
+  // The session that has written the log's batch with this number, if it is known. Any other
+  // session's batch with that number was dropped by a recovery.
+  std::optional<uint64_t> find_session(uint64_t batch_number) const;
 };
 
 Buffer encode_superblock(const Superblock& superblock);
@@ -234,6 +247,16 @@ Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret,
                            ByteSpan previous_header = {});
 // Decodes the header at the start of `bytes`.
 std::optional<BatchHeader> decode_batch_header(ByteSpan bytes, uint64_t log_secret);
+
+// Confirms batches from outside the log, so that no damaged range holds both.
+struct LogSeal {
+  uint64_t session = 0;
+  // All batches below this number were durable when the seal was written.
+  uint64_t durable_batch_end = 0;
+};
+
+Buffer encode_log_seal(const LogSeal& seal, uint64_t log_secret);
+std::optional<LogSeal> decode_log_seal(ByteSpan block, uint64_t log_secret);
 
 struct TreeRoot {
   VolumeId volume{};

@@ -37,7 +37,7 @@ std::string format_hex(ByteSpan bytes) {
 TEST(FormatTest, SuperblockHasGoldenBytes) {
   const Buffer block = encode_superblock(kSuperblock);
   EXPECT_EQ(format_hex(block.span()),
-            "aa9535f3125c790e 4244534204000000 6000000000000000 5cd1000000000000 8877665544332211 "
+            "bf2d1a336c315c12 4244534204000000 6001000000000000 5cd1000000000000 8877665544332211 "
             "0001000000000000 0500000000000000 0400000000000000 1e00000000000000 0201000000000000 "
             "1400000000000000 6300000000000000 0003000000000000 cdab");
   EXPECT_EQ(format_hex(encode_struct(decode_superblock(block.span()).value())),

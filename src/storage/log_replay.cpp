@@ -35,6 +35,7 @@ class LogReplay {
   bool has_header_above(const Buffer& blocks, uint64_t BatchHeader::Fields::*field,
                         uint64_t batch_number) const;
   bool is_torn(const Batch& batch, bool is_unreadable_torn = false) const;
+  Task<uint64_t> read_sealed_batch_end();
   Task<> check_readable(Location first, uint64_t block_count, bool is_batch_confirmed);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
@@ -52,17 +53,16 @@ class LogReplay {
   std::vector<BlockPointer> blocks_;
   // The last opening has dropped batches, and the group that names their volumes is not applied.
   bool lacks_truncation_group_ = false;
-  // The header that ends the search is missing, but a later one exists.
+  // The header that ends the search is missing, but a later one exists or the seal covers it.
   bool has_header_gap_ = false;
 };
 
 // Rejects what an earlier session left beyond the end that its recovery found.
 std::optional<BatchHeader> LogReplay::decode_header(ByteSpan bytes) const {
   std::optional<BatchHeader> header = decode_batch_header(bytes, superblock_.log_secret);
-  if (header && header->fields.batch_number >= superblock_.session_first_batch &&
-      header->fields.session != superblock_.session) {
-    return std::nullopt;
-  }
+  if (!header) return std::nullopt;
+  const std::optional<uint64_t> session = superblock_.find_session(header->fields.batch_number);
+  if (session && *session != header->fields.session) return std::nullopt;
   return header;
 }
 
@@ -86,7 +86,7 @@ std::optional<LogReplay::Batch> LogReplay::decode_batch(Location location, const
                              header->checksums.size() * kBlockBytes),
                 bytes.slice(0, header->get_encoded_bytes()), index > 0};
     // An earlier session may have left the trailer of a torn batch with this number.
-    if (batch.needs_repair && batch_number < superblock_.session_first_batch &&
+    if (batch.needs_repair && !superblock_.find_session(batch_number) &&
         is_torn(batch, /*is_unreadable_torn=*/true))
       continue;
     return batch;
@@ -132,7 +132,17 @@ Task<> LogReplay::check_readable(Location first, uint64_t block_count, bool is_b
           first * kBlockBytes, block_count * kBlockBytes));
 }
 
+// Returns 0 unless the last session has left a valid seal.
+Task<uint64_t> LogReplay::read_sealed_batch_end() {
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  co_await engine_.device.read(kSealLocation, block);
+  const std::optional<LogSeal> seal = decode_log_seal(block.span(), superblock_.log_secret);
+  if (!seal || seal->session != superblock_.session) co_return 0;
+  co_return seal->durable_batch_end;
+}
+
 Task<ReplayedLog> LogReplay::replay_batches() {
+  const uint64_t sealed_batch_end = co_await read_sealed_batch_end();
   Location location = log_.end.location;
   Buffer blocks;  // From `location` to the end of its segment.
   for (uint64_t batch_number = log_.end.batch_number;; ++batch_number) {
@@ -145,11 +155,12 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
     if (!batch) {
       // Without the batch's header, only the rest of its segment can be searched for later ones.
-      has_header_gap_ = has_header_above(blocks, &BatchHeader::Fields::batch_number, batch_number);
+      const bool is_sealed = batch_number < sealed_batch_end;
+      has_header_gap_ = is_sealed || has_header_above(blocks, &BatchHeader::Fields::batch_number, batch_number);
       const bool is_batch_confirmed =
           batch_number < confirmed_batch_end_ ||
           has_header_above(blocks, &BatchHeader::Fields::durable_batch_end, batch_number);
-      co_await check_readable(location, blocks.size() / kBlockBytes, is_batch_confirmed);
+      co_await check_readable(location, blocks.size() / kBlockBytes, is_batch_confirmed || is_sealed);
       if (!is_batch_confirmed) break;
       co_await engine_.device.fail(
           ErrorCode::kDamaged,
@@ -170,7 +181,7 @@ Task<ReplayedLog> LogReplay::replay_batches() {
       co_await apply_oldest_batch();
     }
   }
-  while (!unapplied_batches_.empty() && !is_torn(unapplied_batches_.front())) {
+  while (!unapplied_batches_.empty() && (log_.end.batch_number < sealed_batch_end || !is_torn(unapplied_batches_.front()))) {
     co_await apply_oldest_batch();
   }
   log_.truncated_volumes = list_truncated_volumes();

@@ -21,11 +21,20 @@ uint64_t count_trailer_blocks(const BatchHeader& header) {
   return header.checksums.empty() ? kMinBatchSpaceBlocks - 1 : 1;
 }
 
+// A batch with data may complete a mutation that began in an earlier one.
+bool needs_seal(const BatchHeader& header) {
+  return !header.checksums.empty() ||
+         std::ranges::any_of(header.operations, [](const Operation& operation) {
+           return operation.commit == Commit::kMutation && operation.volume != VolumeId{};
+         });
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Runtime& runtime, Device& device, const Geometry& geometry, SegmentPool& pool,
                      std::function<void()> on_durable)
-    : device_(device),
+    : runtime_(runtime),
+      device_(device),
       geometry_(geometry),
       pool_(pool),
       on_durable_(std::move(on_durable)),
@@ -36,6 +45,7 @@ void LogWriter::start(const Superblock& superblock, LogCursor end,
   submitted_header_ = std::move(last_header);
   log_secret_ = superblock.log_secret;
   session_ = superblock.session;
+  sealer_ = std::make_unique<LogSealer>(runtime_, device_, superblock);
   cursor_ = end;
   segments_ = std::move(segments);
   durable_batch_end_ = end.batch_number;
@@ -160,8 +170,9 @@ Task<> LogWriter::write_batch(Batch& batch) {
   while (!batches_.empty() && batches_.front().is_durable) {
     durable_position_ = batches_.front().position;
     pending_blocks_ -= batches_.front().header.checksums.size();
-    batches_.pop_front();
     ++durable_batch_end_;
+    if (needs_seal(batches_.front().header)) sealer_->schedule_seal(durable_batch_end_);
+    batches_.pop_front();
     --submitted_count_;
   }
   on_durable_();

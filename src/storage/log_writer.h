@@ -4,6 +4,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "storage/log_sealer.h"
 #include "storage/segment_pool.h"
 
 namespace buddy::storage {
@@ -71,6 +72,7 @@ class LogWriter {
   void submit_batches();
   Task<> write_batch(Batch& batch);
 
+  Runtime& runtime_;
   Device& device_;
   const Geometry& geometry_;
   SegmentPool& pool_;
@@ -94,6 +96,7 @@ class LogWriter {
   uint64_t pending_blocks_ = 0;
   uint64_t appended_blocks_ = 0;
   uint64_t appended_data_blocks_ = 0;
+  std::unique_ptr<LogSealer> sealer_;  // Null until start.
   Condition batch_finished_;
   std::unique_ptr<Timer> submit_timer_;
   TaskScope tasks_;

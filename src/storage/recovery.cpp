@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "storage/checkpoint.h"
 #include "storage/log_replay.h"
+#include "storage/tail_loader.h"
 #include "storage/tree_migration.h"
 
 namespace buddy::storage {
@@ -49,37 +50,6 @@ Superblock create_superblock(Runtime& runtime, const StoreOptions& options) {
   superblock.segment_blocks = Geometry::choose_segment_blocks(options.capacity_bytes);
   superblock.log_start.location = superblock.segment_blocks;
   return superblock;
-}
-
-Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
-  if (copy.tail_blocks.empty()) co_return;
-  std::vector<Location> locations;
-  locations.reserve(copy.tail_blocks.size());
-  for (const BlockPointer& block : copy.tail_blocks) {
-    locations.push_back(block.location == kDamagedLocation ? 0 : block.location);
-  }
-  const Buffer data = Buffer::allocate_aligned(locations.size() * kBlockBytes);
-  const std::set<Location> unreadable =
-      co_await read_locations(device, locations, data, IoPriority::kBackground);
-  size_t index = 0;
-  for (LogEntry& entry : copy.state.tail) {
-    if (entry.kind != EntryKind::kWrite) continue;
-    entry.data = data.slice(index * kBlockBytes, entry.block_count * kBlockBytes);
-    entry.damaged_blocks.clear();
-    for (uint64_t block = entry.first_block; block < entry.first_block + entry.block_count;
-         ++block, ++index) {
-      const Buffer content = get_block(data, index);
-      BlockPointer& pointer = copy.tail_blocks[index];
-      if (locations[index] != 0 && compute_block_checksum(content.span()) == pointer.checksum)
-        continue;
-      log_event(LogLevel::kWarning, "store_tail_damaged", "volume={} sequence={} block={}", volume,
-                entry.sequence, block);
-      std::memset(content.data(), 0, kBlockBytes);
-      // Applying the entry then indexes the block, which serves again if the error ends.
-      if (!unreadable.contains(pointer.location)) pointer = {kDamagedLocation};
-      entry.damaged_blocks.push_back(block);
-    }
-  }
 }
 
 // Tells the table and the pool which segments are in use.
@@ -127,6 +97,11 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   }
   for (Task<>& load : loads) co_await load;
 
+  if (log.end.batch_number > superblock.session_first_batch) {
+    auto& sessions = superblock.earlier_sessions;
+    std::shift_right(sessions.begin(), sessions.end(), 1);
+    sessions.front() = {superblock.session, superblock.session_first_batch};
+  }
   // A new session invalidates whatever lies beyond the log's end, and confirms all before it.
   superblock.session = superblock.generation + 1;
   engine.run_output.next_checksum_seed =

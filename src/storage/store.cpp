@@ -103,6 +103,10 @@ class LogStructuredStore final : public Store {
     commit_changes(changes);
   }
 
+  void reload_tail(VolumeId volume) override {
+    tasks_.adopt(engine_->tail_reloader.reload_tail(volume));
+  }
+
   void clear_truncation(VolumeId volume) override {
     const CopyState* copy = find_copy(volume);
     if (copy != nullptr && copy->is_truncated)

@@ -240,6 +240,11 @@ class Store {
   // Drops the entries above the watermark. The copy exists.
   virtual void drop_tail(VolumeId volume) = 0;
 
+  // Starts to read the tail's blocks that were unreadable at opening, unless the last attempt is
+  // recent. Those that are intact leave LogEntry::damaged_blocks, but only while the promise is that
+  // of this call, so the tail of a later proposal never changes.
+  virtual void reload_tail(VolumeId volume) = 0;
+
   // Resets CopyState::is_truncated if it is set.
   virtual void clear_truncation(VolumeId volume) = 0;
 

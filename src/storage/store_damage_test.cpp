@@ -159,6 +159,83 @@ TEST_F(StoreDamageTest, DamagedDataInLastBatchOfIdleStoreIsNotTornWrite) {
   expect_damaged_block(2, 3);
 }
 
+TEST_F(StoreDamageTest, DamagedDataInSealedBatchIsNotTornWrite) {
+  world.run_for(30ms);
+  corrupt_data_block(2, 3);
+  restart_after_power_loss();
+  ASSERT_EQ(store->find_copy(kVolume)->get_last_sequence(), 3);
+  EXPECT_THAT(store->find_copy(kVolume)->tail.back().damaged_blocks, testing::ElementsAre(2));
+}
+
+// After 2 s, the erased range includes the confirming batch.
+TEST_F(StoreDamageTest, ErasedEndOfSealedLogMarksItsCopy) {
+  for (const Duration idle_time : {30ms, 2000ms}) {
+    store->clear_truncation(kVolume);
+    const Sequence sequence = write_blocks(kVolume, 5, 1);
+    wait_until_durable();
+    world.run_for(idle_time);
+    zero_locations(find_data(5, sequence) - 1, 16);
+    restart_after_power_loss();
+    EXPECT_TRUE(store->find_copy(kVolume)->is_truncated) << idle_time.count();
+  }
+}
+
+TEST_F(StoreDamageTest, SealOfEarlierSessionConfirmsNoLaterBatch) {
+  world.run_for(30ms);
+  zero_locations(find_batch(0), 16);
+  restart_after_power_loss();
+  const Sequence sequence = write_blocks(kVolume, 5, 1);
+  wait_until_durable();
+  corrupt_data_block(5, sequence);
+  restart_after_power_loss();
+  EXPECT_EQ(store->find_copy(kVolume)->get_last_sequence(), sequence - 1);
+}
+
+TEST_F(StoreDamageTest, EarlierSessionSurvivesDamageToHeaderAndData) {
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    restart_after_power_loss();
+    if (restart_count % 8 == 0) write_blocks(kVolume, 5, 1);
+  }
+  zero_locations(find_batch(1), 2);
+  ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+  expect_damaged_block(1, 2);
+}
+
+TEST_F(StoreDamageTest, TrailerOfDroppedBatchDoesNotReplaceLostHeader) {
+  const Sequence sequence = write_blocks(kVolume, 5, 8);
+  wait_until_durable();
+  const Location location = find_data(5, sequence) - 1;
+  corrupt_data_block(5, sequence);
+  // The truncation mark is a shorter batch with the same number and location.
+  restart_after_power_loss();
+  world.run_for(30ms);
+  restart_after_power_loss();
+  zero_locations(location, 3);
+  expect_open_failure(ErrorCode::kDamaged, "durable log batch");
+}
+
+TEST_F(StoreDamageTest, UnreadableTailIsReloadedUnlessThePromiseChanges) {
+  store->append_entry(kVolume, make_write(4, 1, 2));
+  wait_until_durable();
+  get_file().add_bad_sector(find_data(2, 4) * kBlockBytes);
+  restart_after_power_loss();
+  const LogEntry& entry = store->find_copy(kVolume)->tail.back();
+  store->reload_tail(kVolume);
+  world.run_for(2s);
+  EXPECT_THAT(entry.damaged_blocks, testing::ElementsAre(2));
+
+  get_file().clear_bad_sectors();
+  store->reload_tail(kVolume);
+  store->record_promise(kVolume, Epoch{2}, {});
+  world.run_for(2s);
+  EXPECT_THAT(entry.damaged_blocks, testing::ElementsAre(2));
+
+  store->reload_tail(kVolume);
+  world.run_for(2s);
+  EXPECT_THAT(entry.damaged_blocks, testing::IsEmpty());
+  EXPECT_TRUE(are_equal(entry.data.span(), make_data(1, 2, 4).span()));
+}
+
 TEST_F(StoreDamageTest, RepairDoesNotRevertNewerWrite) {
   const Sequence sequence = write_blocks(kVolume, 0, 1);
   run_checkpoint();

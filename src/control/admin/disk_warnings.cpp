@@ -126,7 +126,7 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
       add_finding(status, proto::VERDICT_CRITICAL, "truncated_copies_wait",
                   fmt::format("restarted servers have dropped the torn or damaged last writes of "
                               "{} volume(s), which may have been acknowledged: start the absent "
-                              "partners, restart those with read errors, or give up those writes "
+                              "partners, repair disks with read errors, or give up those writes "
                               "with `buddy vouch --force`",
                               reason.volume_count()));
     }
@@ -156,7 +156,7 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
                  "`buddy volume confirm` names the copy that has those writes");
   report_volumes(state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
                  "volumes continued without their last writes, which were acknowledged only if a "
-                 "vouched disk was old: {}; check that, then run `buddy vouch --clear-report`");
+                 "vouched disk was old, or if both members' disks damaged them: {}; check that, then run `buddy vouch --clear-report`");
 }
 
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,

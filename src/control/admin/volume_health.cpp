@@ -54,7 +54,7 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   const Disk* waiting_member = find_waiting_member(state, disks, volume);
   if (waiting_member != nullptr && waiting_member->is_truncated(volume)) {
     return {proto::VOLUME_UNAVAILABLE, kTruncatedMemberReason,
-            "the return of the absent member, the restart of one that had read errors, or `buddy "
+            "the return of the absent member, the end of a member's read errors, or `buddy "
             "vouch --force`, which gives up those writes",
             /*is_recovery_blocked=*/true};
   }

@@ -361,6 +361,45 @@ TEST_F(TruncatedCopyTest, WaitsForItsPartnerDespiteVouch) {
   expect_convergence();
 }
 
+TEST_F(TruncatedCopyTest, WriteThatBothMembersDropIsReported) {
+  get_client().kill();
+  expect_loss_of_block();
+  damage_block(*old_buddy, kBlock, /*is_unreadable=*/false);
+  const Epoch epoch = get_epoch();
+  old_buddy->start();
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }));
+  cluster->run_for(1s);
+  EXPECT_THAT(get_status().findings(),
+              testing::Contains(testing::Property(&proto::Finding::code, "writes_possibly_lost")));
+}
+
+TEST_F(TruncatedCopyTest, ServesWhenThePartnersReadErrorEnds) {
+  damage_block(*old_buddy, kBlock);
+  const Epoch epoch = get_epoch();
+  old_buddy->start();
+  cluster->run_for(20s);
+  EXPECT_EQ(get_epoch(), epoch);
+  get_store_file(*old_buddy).clear_bad_sectors();
+  EXPECT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }, 5s));
+  EXPECT_TRUE(read_block(kBlock));
+  EXPECT_TRUE(cluster->get_state().volumes_with_saved_tail.empty());
+  expect_convergence();
+}
+
+TEST_F(DamageTest, SealedWriteThatIsCorruptOnBothMembersFailsItsReads) {
+  start_without_scrub();
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock, 2));
+  cluster->run_for(30ms);
+  expect_loss_of_block();
+  for (SimulatedServer* member : {old_primary, old_buddy}) {
+    cluster->crash_server(*member);
+    damage_block(*member, kBlock, /*is_unreadable=*/false);
+    member->start();
+  }
+  EXPECT_TRUE(read_block(kBlock + 1));
+  EXPECT_TRUE(is_reported_damaged(kBlock));
+}
+
 TEST_F(TruncatedCopyTest, WaitsAfterARestore) {
   proto::AdminRequest request;
   request.mutable_read_backup();
