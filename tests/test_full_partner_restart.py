@@ -10,7 +10,7 @@ from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F40
 from timed_export import TimedExport
 
 
-@known_bug("two restarted members need a tail that the full one cannot store",
+@known_bug("a read waits in the client behind writes that fail for lack of space",
            is_intermittent=True)
 def test_volume_with_a_full_buddy_serves_after_a_restart(create_mounted_cluster):  # noqa: F811
     cluster = create_mounted_cluster()

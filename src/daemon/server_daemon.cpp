@@ -76,14 +76,11 @@ Result<> check_added_loops(EventLoop& loop, const std::vector<ServerOptions>& lo
   for (const ServerOptions& options : loop_options) {
     if (!std::filesystem::exists(options.store_path)) continue;
     bool is_open = false;  // The server handles a store that does not open.
-    const std::unique_ptr<Store> store = open_store(loop,
-                                                    {.path = options.store_path,
-                                                     .capacity_bytes = options.capacity_bytes,
-                                                     .cache_bytes = options.cache_bytes},
-                                                    [&](const Result<>& result) {
-                                                      is_open = result.has_value();
-                                                      loop.stop();
-                                                    });
+    const std::unique_ptr<Store> store =
+        open_store(loop, options.make_store_options(), [&](const Result<>& result) {
+          is_open = result.has_value();
+          loop.stop();
+        });
     loop.run();
     if (is_open) RETURN_IF_ERROR(check_reservations_fit(*store, options));
   }

@@ -64,10 +64,7 @@ class StorageServer final : public Server {
   }
 
   void open_disk() {
-    store_ = open_store(runtime_,
-                        {.path = options_.store_path,
-                         .capacity_bytes = options_.capacity_bytes,
-                         .cache_bytes = options_.cache_bytes},
+    store_ = open_store(runtime_, options_.make_store_options(),
                         [this](const Result<>& result) { handle_opened(result); });
   }
 

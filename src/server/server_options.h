@@ -6,6 +6,7 @@
 
 #include "common/units.h"
 #include "rpc/credentials.h"
+#include "storage/store.h"
 
 namespace buddy {
 
@@ -30,6 +31,13 @@ struct ServerOptions {
   std::string mount_point;  // Of the store's file system.
   uint64_t capacity_bytes = 0;
   uint64_t cache_bytes = 64 * kMiB;
+
+  StoreOptions make_store_options() const {
+    return {.path = store_path,
+            .capacity_bytes = capacity_bytes,
+            .cache_bytes = cache_bytes,
+            .max_tail_reserve_bytes = 64 * kMiB};
+  }
 };
 
 }  // namespace buddy

@@ -195,7 +195,7 @@ bool CopyTable::apply_operation(const Operation& operation, std::span<const Bloc
       const auto [found, is_new] = copies_.try_emplace(operation.volume);
       Copy& copy = found->second;
       if (is_new) copy.state.promise = release_floor_.promise;
-      copy.state.exists = true;
+      if (!std::exchange(copy.state.exists, true)) ++copy_count_;
       const bool is_applied = apply_to_copy(copy, operation, blocks, std::move(data));
       copy.update_stored_bytes();
       return is_applied;
@@ -361,6 +361,7 @@ void CopyTable::release_copy(Copy& copy, Epoch number) {
   // A copy without data may still have index pages.
   deleted_blocks_ += 1 + (copy.state.stored_bytes + copy.state.tail_bytes) / kBlockBytes;
   copy.state = {.promise = number};
+  --copy_count_;
   copy.tail_blocks.clear();
   copy.active.reset_copy();
 }

@@ -75,6 +75,7 @@ class CopyTable {
 
   // The volumes whose copy exists, ascending.
   std::vector<VolumeId> list_volumes() const;
+  uint64_t get_copy_count() const { return copy_count_; }
   // See Store::find_copy.
   const CopyState* find_state(VolumeId volume) const;
   Copy* find_copy(VolumeId volume);
@@ -102,6 +103,7 @@ class CopyTable {
                      Buffer data);
 
   std::map<VolumeId, Copy> copies_;
+  uint64_t copy_count_ = 0;  // Those that exist.
   // Stands for the erased copies.
   CopyState release_floor_;
   std::string owner_record_;

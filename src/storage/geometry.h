@@ -19,6 +19,7 @@ class Geometry {
         capacity_blocks_(std::min(options.capacity_bytes / kBlockBytes, kMaxLocation / 32) /
                          segment_blocks * segment_blocks),
         cache_bytes_(options.cache_bytes),
+        max_tail_reserve_blocks_(options.max_tail_reserve_bytes / kBlockBytes),
         max_page_records_(options.max_index_page_records) {}
 
   // 1 MiB, unless that gives too few segments to clean, or a table too large to checkpoint.
@@ -133,6 +134,12 @@ class Geometry {
   uint64_t get_pool_blocks(uint64_t live_blocks) const {
     return std::clamp(live_blocks / 64, get_floor_blocks(), get_max_checkpoint_blocks());
   }
+  // Free space to keep allocated for the tails of restarted partners, with their batch headers.
+  uint64_t get_tail_reserve_blocks(uint64_t copy_count) const {
+    const uint64_t block_count = std::min({copy_count * (kMaxTailBytes / kBlockBytes * 9 / 8),
+                                           capacity_blocks_ / 8, max_tail_reserve_blocks_});
+    return divide_rounding_up(block_count, segment_blocks_) * segment_blocks_;
+  }
   // Above this size the file returns free segments to the file system.
   uint64_t get_footprint_limit_blocks(uint64_t live_blocks) const {
     return live_blocks + get_garbage_limit_blocks(live_blocks) + get_pass_blocks(live_blocks) +
@@ -157,6 +164,7 @@ class Geometry {
   uint64_t segment_blocks_ = kMinSegmentBlocks;
   uint64_t capacity_blocks_ = 0;
   uint64_t cache_bytes_ = 0;
+  uint64_t max_tail_reserve_blocks_ = 0;
   uint64_t max_page_records_ = 0;
   uint64_t index_blocks_ = 0;
   uint64_t shard_count_ = 0;

@@ -156,11 +156,13 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     if (!batch) {
       // Without the batch's header, only the rest of its segment can be searched for later ones.
       const bool is_sealed = batch_number < sealed_batch_end;
-      has_header_gap_ = is_sealed || has_header_above(blocks, &BatchHeader::Fields::batch_number, batch_number);
+      has_header_gap_ =
+          is_sealed || has_header_above(blocks, &BatchHeader::Fields::batch_number, batch_number);
       const bool is_batch_confirmed =
           batch_number < confirmed_batch_end_ ||
           has_header_above(blocks, &BatchHeader::Fields::durable_batch_end, batch_number);
-      co_await check_readable(location, blocks.size() / kBlockBytes, is_batch_confirmed || is_sealed);
+      co_await check_readable(location, blocks.size() / kBlockBytes,
+                              is_batch_confirmed || is_sealed);
       if (!is_batch_confirmed) break;
       co_await engine_.device.fail(
           ErrorCode::kDamaged,
@@ -181,7 +183,8 @@ Task<ReplayedLog> LogReplay::replay_batches() {
       co_await apply_oldest_batch();
     }
   }
-  while (!unapplied_batches_.empty() && (log_.end.batch_number < sealed_batch_end || !is_torn(unapplied_batches_.front()))) {
+  while (!unapplied_batches_.empty() &&
+         (log_.end.batch_number < sealed_batch_end || !is_torn(unapplied_batches_.front()))) {
     co_await apply_oldest_batch();
   }
   log_.truncated_volumes = list_truncated_volumes();

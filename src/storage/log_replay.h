@@ -18,9 +18,9 @@ struct ReplayedLog {
 //
 // A batch is confirmed if a later batch, the seal or the superblock says that it was durable. An
 // unconfirmed batch that fails a checksum may be a torn write, and ends the log. A confirmed one is
-// damaged: its data blocks are applied all the same, and reads report them. Losing every copy of its
-// header fails the store, or truncates every copy if only the seal confirms it. Unreadable blocks
-// that may hide a further batch fail the store with kIoError.
+// damaged: its data blocks are applied all the same, and reads report them. Losing every copy of
+// its header fails the store, or truncates every copy if only the seal confirms it. Unreadable
+// blocks that may hide a further batch fail the store with kIoError.
 Task<ReplayedLog> replay_log(Engine& engine);
 
 }  // namespace buddy::storage

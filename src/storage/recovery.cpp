@@ -122,6 +122,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
               kFormatVersion);
     co_await migrate_trees(engine, manifest);
   }
+  engine.pool.set_copy_count(engine.copies.get_copy_count());
   co_await engine.pool.start(engine.table.get_page_count() * SegmentTable::kPageSlots);
   engine.device.enable_write_retries();
   engine.device.enable_read_retries();

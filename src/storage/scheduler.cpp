@@ -199,10 +199,11 @@ Task<> Scheduler::run_checkpoints() {
 }
 
 uint64_t Scheduler::get_needed_ready_blocks(uint64_t block_count) const {
+  const SegmentPool& pool = engine_.pool;
   // Batch headers take up to an eighth of a small segment, and the log's records up to 1/128 of it.
   return block_count + block_count / 8 + engine_.log.get_length_blocks() / 128 +
          subtract_saturating(engine_.cleaner.get_reserved_ready_blocks(),
-                             engine_.pool.get_cleaning_reserve_blocks());
+                             pool.get_reserve_blocks() - pool.get_checkpoint_reserve_blocks());
 }
 
 bool Scheduler::has_free_blocks(uint64_t block_count) const {
@@ -220,10 +221,8 @@ bool Scheduler::has_ready_blocks_after_checkpoint(uint64_t block_count) const {
   const SegmentPool& pool = engine_.pool;
   const uint64_t written_blocks =
       engine_.page_writer.get_filled_segment_count() * engine_.geometry.get_segment_blocks();
-  const uint64_t reserve_blocks =
-      pool.get_checkpoint_reserve_blocks() + pool.get_cleaning_reserve_blocks();
   return pool.get_ready_blocks() + written_blocks >=
-         reserve_blocks + get_needed_ready_blocks(block_count);
+         pool.get_reserve_blocks() + get_needed_ready_blocks(block_count);
 }
 
 bool Scheduler::is_using_reserves() const {
@@ -299,8 +298,13 @@ bool Scheduler::can_use_reserve(uint64_t data_bytes) const {
   // Pending blocks have yet to take their segments.
   const uint64_t block_count =
       divide_rounding_up(data_bytes, kBlockBytes) + engine_.log.get_pending_blocks();
-  const bool has_file_space = !pool.is_file_system_full() ||
-                              pool.get_ready_blocks() >= block_count + get_min_reserve_blocks(pool);
+  // A running pass may have planned with the reserve for tails, and returns it at its end.
+  const uint64_t min_ready_blocks =
+      std::max(get_min_reserve_blocks(pool),
+               pool.get_checkpoint_reserve_blocks() + engine_.cleaner.get_reserved_ready_blocks());
+  const bool has_file_space =
+      !pool.is_file_system_full() ||
+      pool.get_ready_blocks() >= block_count + block_count / 8 + min_ready_blocks;
   return has_file_space && !engine_.device.is_write_waiting_for_space() &&
          pool.get_free_blocks() >= block_count + engine_.geometry.get_reserved_blocks() +
                                        engine_.cleaner.get_remaining_blocks();

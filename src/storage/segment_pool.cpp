@@ -66,8 +66,10 @@ Task<> SegmentPool::start(uint64_t segment_count) {
     const SegmentIndex count =
         subtract_saturating(std::min(used_end + get_target_count(), capacity_count), end_segment_);
     unknown_.add_run({std::exchange(end_segment_, end_segment_ + count), count});
-    while (may_allocate() && !has_ready_blocks(geometry_.get_pool_blocks(0)))
+    while (may_allocate() && !has_ready_blocks(geometry_.get_pool_blocks(0) +
+                                               (is_file_system_full_ ? 0 : tail_reserve_blocks_))) {
       co_await allocate_run();
+    }
     if (!is_file_system_full_) break;
   }
   is_maintenance_running_ = false;
@@ -103,6 +105,11 @@ void SegmentPool::update_limits(uint64_t live_blocks) {
   pool_blocks_ = geometry_.get_pool_blocks(live_blocks);
   footprint_limit_blocks_ = geometry_.get_footprint_limit_blocks(live_blocks);
   start_maintenance();
+}
+
+void SegmentPool::set_copy_count(uint64_t copy_count) {
+  const uint64_t block_count = geometry_.get_tail_reserve_blocks(copy_count);
+  if (std::exchange(tail_reserve_blocks_, block_count) != block_count) start_maintenance();
 }
 
 void SegmentPool::raise_demand(uint64_t block_count) {
@@ -152,7 +159,8 @@ uint64_t SegmentPool::get_unreserved_target_count() const {
 }
 
 uint64_t SegmentPool::get_target_count() const {
-  return divide_rounding_up(get_reserve_blocks(), geometry_.get_segment_blocks()) +
+  const uint64_t reserve_blocks = checkpoint_reserve_blocks_ + pool_blocks_ + tail_reserve_blocks_;
+  return divide_rounding_up(reserve_blocks, geometry_.get_segment_blocks()) +
          get_unreserved_target_count();
 }
 

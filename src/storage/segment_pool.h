@@ -11,7 +11,8 @@ namespace buddy::storage {
 // before a write is accepted, and returns the excess to the file system. Low segments go first.
 //
 // Freeing space takes a checkpoint and a cleaning pass, so part of the ready space is reserved for
-// each. Moves of data leave the checkpoint's reserve, and writes leave both.
+// each. Moves of data leave the checkpoint's reserve, and writes leave both. On a full file system,
+// writes also leave a reserve for tails.
 class SegmentPool {
  public:
   // `on_change` reports that segments became ready or that the file system is full.
@@ -37,6 +38,8 @@ class SegmentPool {
 
   // Sets how much to keep ready, and the file size above which free segments are deallocated.
   void update_limits(uint64_t live_blocks);
+  // Sizes the reserve for tails. No write waits for its allocation.
+  void set_copy_count(uint64_t copy_count);
   // Keeps more ready, at least `block_count` beyond the reserves, until clear_demand.
   void raise_demand(uint64_t block_count);
   void clear_demand();
@@ -53,6 +56,11 @@ class SegmentPool {
   uint64_t get_footprint_blocks() const;
   uint64_t get_checkpoint_reserve_blocks() const { return checkpoint_reserve_blocks_; }
   uint64_t get_cleaning_reserve_blocks() const { return pool_blocks_; }
+  // What writes must leave ready.
+  uint64_t get_reserve_blocks() const {
+    return checkpoint_reserve_blocks_ + pool_blocks_ +
+           (is_file_system_full_ ? tail_reserve_blocks_ : 0);
+  }
   // Whether `block_count` blocks beyond the reserves, or else all free blocks, are ready.
   bool has_ready_blocks(uint64_t block_count) const;
   // Whether segments that should be ready could not be allocated.
@@ -84,7 +92,6 @@ class SegmentPool {
     uint64_t size_ = 0;
   };
 
-  uint64_t get_reserve_blocks() const { return checkpoint_reserve_blocks_ + pool_blocks_; }
   uint64_t get_unreserved_target_count() const;
   uint64_t get_target_count() const;
   uint64_t get_missing_count() const;
@@ -114,6 +121,7 @@ class SegmentPool {
   uint64_t used_count_ = 1;
   uint64_t checkpoint_reserve_blocks_ = 0;
   uint64_t pool_blocks_ = 0;
+  uint64_t tail_reserve_blocks_ = 0;
   uint64_t footprint_limit_blocks_ = 0;
   uint64_t demand_blocks_ = 0;
   bool is_zeroing_enabled_ = false;

@@ -217,6 +217,8 @@ class LogStructuredStore final : public Store {
     if (scheduler_ == nullptr || std::exchange(is_progress_queued_, true)) return;
     queue_callback([this] {
       is_progress_queued_ = false;
+      // An allocation before the write of a prepare would delay it.
+      engine_->pool.set_copy_count(engine_->copies.get_copy_count());
       scheduler_->start_checkpoint_if_needed();
       // The copy outlives a handler that destroys the store.
       if (const std::function<void()> on_progress = handlers_.on_progress) on_progress();

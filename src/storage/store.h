@@ -241,8 +241,8 @@ class Store {
   virtual void drop_tail(VolumeId volume) = 0;
 
   // Starts to read the tail's blocks that were unreadable at opening, unless the last attempt is
-  // recent. Those that are intact leave LogEntry::damaged_blocks, but only while the promise is that
-  // of this call, so the tail of a later proposal never changes.
+  // recent. Those that are intact leave LogEntry::damaged_blocks, but only while the promise is
+  // that of this call, so the tail of a later proposal never changes.
   virtual void reload_tail(VolumeId volume) = 0;
 
   // Resets CopyState::is_truncated if it is set.
@@ -301,6 +301,9 @@ struct StoreOptions {
   uint64_t capacity_bytes = 0;
   // Bounds the index cache and the changes that await a checkpoint.
   uint64_t cache_bytes = 64 * kMiB;
+  // The file keeps space allocated for one whole tail per copy, up to this total. Only
+  // can_use_reserve admits data to it.
+  uint64_t max_tail_reserve_bytes = 0;
   // Tests lower this, so that little data gives an index of many pages, runs and shards.
   uint64_t max_index_page_records = 512;
 };

@@ -82,7 +82,8 @@ Task<> TailReloader::reload_tail(VolumeId volume) {
     std::deque<LogEntry>& tail = current->state.tail;
     const auto entry = std::ranges::find(tail, unreadable.sequence, &LogEntry::sequence);
     if (entry == tail.end() || std::erase(entry->damaged_blocks, unreadable.block) == 0) break;
-    copy_bytes(content.span(), get_block(entry->data, unreadable.block - entry->first_block).data());
+    copy_bytes(content.span(),
+               get_block(entry->data, unreadable.block - entry->first_block).data());
     log_event(LogLevel::kInfo, "store_tail_reloaded", "volume={} sequence={} block={}", volume,
               unreadable.sequence, unreadable.block);
   }

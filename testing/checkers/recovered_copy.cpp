@@ -97,10 +97,7 @@ Result<std::optional<RecoveredCopy>> recover_copy(SimulatedServer& server, uint3
   const auto try_open = [&] {
     store.reset();
     opened.reset();
-    store = open_store(host,
-                       {.path = options.store_path,
-                        .capacity_bytes = options.capacity_bytes,
-                        .cache_bytes = options.cache_bytes},
+    store = open_store(host, options.make_store_options(),
                        [&](Result<> result) { opened = std::move(result); });
     static_cast<void>(world.run_until([&] { return opened.has_value(); }, kStoreTimeout));
   };

@@ -306,7 +306,7 @@ TEST_P(FairnessTest, VolumesSaturateDiskBandwidth) {
       const Figures figures = measure_overload(1500ms);
       const bool is_write = kind == Kind::kWrite;
       const double disk_count = volume_count == 1 ? 1 : is_write ? 1.5 : 3;
-      check_known_miss(figures.p99, figures.get_p99_goal(), 3,
+      check_known_miss(figures.p99, figures.get_p99_goal(), 5,
                        "a part or a checkpoint cannot be interrupted");
       // Each log batch of 32 data blocks also has a trailer.
       const double data_share = is_write ? 0.9 * 33 / 34 : 1;

@@ -39,10 +39,6 @@ TEST_P(FullBuddyTest, ServesReadsAndTrimsAfterRefusedWrites) {
       cluster->execute_io(volume, VolumeHistory::Kind::kZero, 0, kSectorsPerBlock);
   set_disk_conditions(*old_buddy, {});
   expect_convergence();
-  if (!is_serving && crash == Crash::kBoth && delay_milliseconds < 1000) {
-    GTEST_SKIP() << "Known bug: two restarted members need the longer tail, which exceeds the "
-                    "full buddy's reserve";
-  }
   EXPECT_TRUE(is_serving);
 }
 
