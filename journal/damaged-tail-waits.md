@@ -1,7 +1,7 @@
 # A damaged tail entry stops a whole volume
 
 **Found by** the simulator's held faults ([rare-stalls.md](rare-stalls.md)) and the model that listed the known bugs. All tests are in
-`DamageWaitTest`. The open cases were analysed, and no fix for them was built. Their tests assert what `volume show` says they wait for.
+`DamageWaitTest`. No safe fix for the open cases was found. Their tests assert what `volume show` says they wait for.
 
 ## Fixed: the member with the intact tail reaches no controller
 
@@ -21,7 +21,10 @@ keeping it replaces an acknowledged block with a marker that no copy can repair.
 
 The only alternative to waiting is to serve with the entry undecided until the partner returns. That gives one version two possible
 contents, and changes the detection of old disks, repairs, releases and restores. The wait stays. A forced removal of the partner
-ends it, at the cost of that block.
+ends it, at the cost of that block. A read error that ends also ends the wait, because the member now reads its tail again.
+
+Letting the vouch cover the entry was tried with the seeded bug `vouch_covers_damaged_tail`. The first test then serves. In the second, the
+checker stops at once: the controller records the absent partner as holding a version that it never received.
 
 ## Open: an incomplete pair while re-copy is paused
 
