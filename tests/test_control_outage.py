@@ -58,17 +58,13 @@ def test_interrupted_snapshot_holds_no_later_write(create_cluster):
     assert content != SECTOR
 
 
-@known_bug("a snapshot stays pending until both members reach the control leader",
-           is_intermittent=True)
 @in_private_namespaces
 def test_snapshot_is_created_while_the_buddy_reaches_no_controller(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
     buddy = cluster.get_processes()[cluster.create_volume("disk")["buddy"]]["host"]
     cluster.write_volume("disk", SECTOR)
     with network.drop_packets({buddy}, get_hosts(cluster, "controller")):
-        result = cluster.run("snapshot", "create", "disk@first", check=False)
-        assert list_pending_flags(cluster) or "timed out" in result.stderr, result.stderr
-        if "already exists" in cluster.run_failing("snapshot", "create", "disk@first"):
-            assert list_pending_flags(cluster) == [False]
-        with check_known_bug():
-            assert result.returncode == 0, result.stderr
+        cluster.run("snapshot", "create", "disk@first")
+        assert "already exists" in cluster.run_failing("snapshot", "create", "disk@first")
+        assert list_pending_flags(cluster) == [False]
+        assert cluster.read_volume("disk@first", len(SECTOR)) == SECTOR

@@ -153,16 +153,29 @@ bool Replica::try_store_view(const proto::VolumeView& message, const VolumeView&
       return false;
     }
   }
-  store_view(host_.get_store(), message);
+  if (view.get_version() >= forwarded_version_) store_view(host_.get_store(), message);
   return true;
 }
 
 // Only a restore reads it. The replica acts on the controller's views alone.
-void Replica::handle_forwarded_view(PeerLink& link, const proto::VolumeView& view) {
-  const Epoch epoch{view.epoch()};
-  if (find_role<BuddyLog>(link, epoch) != nullptr && view_.epoch < epoch) {
-    try_store_view(view, decode_view(view));
+void Replica::handle_forwarded_view(PeerLink& link, const proto::VolumeView& message) {
+  const VolumeView view = decode_view(message);
+  if (find_role<BuddyLog>(link, view.epoch) == nullptr) return;
+  if (view.get_version() > std::max(view_.get_version(), forwarded_version_)) {
+    if (!try_store_view(message, view)) return;
+    forwarded_version_ = view.get_version();
+    lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view);
   }
+  if (lineage_reporter_) lineage_reporter_->send_reply_if_durable(link, view.epoch);
+}
+
+void Replica::handle_message(PeerLink& link, const ForwardedViewReply& reply) {
+  if (find_role<Primary>(link, reply.epoch) == nullptr) return;
+  proto::StoredLineage& stored = *host_.get_control_batch().add_stored_lineages();
+  stored.set_volume(to_integer(volume_));
+  stored.set_decided_sequence(reply.decided_sequence);
+  stored.set_has_copied_parent(reply.has_copied_parent != 0);
+  stored.set_buddy(to_integer(link.get_peer()));
 }
 
 void Replica::handle_view(const proto::VolumeView& message) {
@@ -172,7 +185,8 @@ void Replica::handle_view(const proto::VolumeView& message) {
   const bool is_new_epoch = view.epoch != view_.epoch;
   if (view_.primary == disk_ && view.buddy == disk_) holder_priority_.record_demotion();
   view_ = std::move(view);
-  lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view_);
+  if (view_.get_version() >= forwarded_version_ || is_deleted)
+    lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view_);
   const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};
   partner_link_ = partner == DiskId{} ? nullptr : host_.get_link(partner);
   if (is_new_epoch) {

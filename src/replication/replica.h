@@ -53,7 +53,7 @@ class Replica {
   // From a peer.
   void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare, Attachment attachment,
                       std::vector<LogEntry> tail);
-  void handle_forwarded_view(PeerLink& link, const proto::VolumeView& view);
+  void handle_forwarded_view(PeerLink& link, const proto::VolumeView& message);
   void handle_append(PeerLink& link, const Append& append, LogEntry entry);
   void handle_prepare_reply(PeerLink& link, const PrepareReply& reply, const Buffer& payload);
   void handle_message(PeerLink& link, const Join& join);
@@ -62,6 +62,7 @@ class Replica {
 
   void handle_message(PeerLink& link, const AppendReply& reply);
   void handle_message(PeerLink& link, const Watermark& watermark);
+  void handle_message(PeerLink& link, const ForwardedViewReply& reply);
 
  private:
   struct ReceivedPrepare {
@@ -125,6 +126,8 @@ class Replica {
   VolumeView view_;
   std::shared_ptr<PeerLink> partner_link_;  // To the other member in view_.
   std::unique_ptr<StoredLineageReporter> lineage_reporter_;
+  // Of the last forwarded view that was stored. No delayed view of a controller replaces that.
+  VolumeView::Version forwarded_version_;
 
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 

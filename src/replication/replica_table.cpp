@@ -79,6 +79,8 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
     }
     case FrameType::kAppendReply:
       return deliver_message<AppendReply>(*link, frame);
+    case FrameType::kForwardedViewReply:
+      return deliver_message<ForwardedViewReply>(*link, frame);
     case FrameType::kWatermark:
       return deliver_message<Watermark>(*link, frame);
     case FrameType::kPrepareReply: {

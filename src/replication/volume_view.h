@@ -11,6 +11,10 @@ namespace buddy {
 
 // This server's latest knowledge of the controller's record of a volume.
 struct VolumeView {
+  // The epoch and the lineage's revision.
+  using Version = std::pair<Epoch, uint64_t>;
+
+  Version get_version() const { return {epoch, get_lineage().revision()}; }
   Epoch epoch{};
   DiskId primary{};
   DiskId buddy{};

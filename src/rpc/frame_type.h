@@ -32,6 +32,7 @@ enum class FrameType : uint16_t {
   kBlockReply = 44,
   kForwardedView = 45,
   kBackgroundBlockRequest = 46,  // repair_messages.h.
+  kForwardedViewReply = 52,
 
   // Fill source and fill target: fill_messages.h.
   kFillOpen = 64,

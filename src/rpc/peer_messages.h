@@ -101,10 +101,20 @@ struct AppendReply {
 };
 
 // Precedes the first Append of each link session, because the controller's view may reach the buddy
-// later or never. The payload is the primary's serialized VolumeView.
+// later or never. It is also repeated while a change of the lineage stays unreplicated. The payload
+// is the primary's serialized VolumeView.
 struct ForwardedView {
   static constexpr FrameType kType = FrameType::kForwardedView;
   VolumeId volume{};
+};
+
+// The buddy's proto::StoredLineage, which the primary passes on to the controller.
+struct ForwardedViewReply {
+  static constexpr FrameType kType = FrameType::kForwardedViewReply;
+  VolumeId volume{};
+  Epoch epoch{};
+  Sequence decided_sequence = 0;
+  uint64_t has_copied_parent = 0;
 };
 
 // Carries the watermark when no Append follows.

@@ -484,10 +484,12 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
 void LineageService::handle_stored_lineage(const Disk& sender, const proto::StoredLineage& stored) {
   const Volume* volume = context_.state.volumes.find(VolumeId{stored.volume()});
   if (volume == nullptr || volume->is_unconfirmed || !volume->is_member(sender.id)) return;
+  const DiskId member = stored.buddy() == 0 ? sender.id : DiskId{stored.buddy()};
+  if (!volume->is_member(member)) return;
   auto& reports = stored_lineages_[volume->id];
-  reports[sender.id] = stored;
+  reports[member] = stored;
   if (context_.has_pending_change(volume->id)) return;
-  const proto::StoredLineage& other = reports[volume->get_other_member(sender.id)];
+  const proto::StoredLineage& other = reports[volume->get_other_member(member)];
   const Sequence stored_through = std::min(stored.decided_sequence(), other.decided_sequence());
   proto::Lineage lineage = volume->get_lineage();
   bool is_changed =

@@ -24,10 +24,15 @@ StoredLineageReporter::StoredLineageReporter(ReplicaHost& host, VolumeId volume,
 }
 
 void StoredLineageReporter::send_report_if_durable() {
-  if (host_.get_store().get_durable_position() < position_ || host_.get_control_session() == 0)
-    return;
+  if (!is_durable() || host_.get_control_session() == 0) return;
   *host_.get_control_batch().add_stored_lineages() = report_;
   is_reported_ = true;
+}
+
+void StoredLineageReporter::send_reply_if_durable(PeerLink& link, Epoch epoch) const {
+  if (!is_durable()) return;
+  link.send(ForwardedViewReply{VolumeId{report_.volume()}, epoch, report_.decided_sequence(),
+                               report_.has_copied_parent() ? 1U : 0U});
 }
 
 }  // namespace buddy

@@ -21,8 +21,12 @@ class StoredLineageReporter {
   }
   // Call it periodically, because a report can be lost.
   void send_report_if_durable();
+  // The same through the primary of `epoch`.
+  void send_reply_if_durable(PeerLink& link, Epoch epoch) const;
 
  private:
+  bool is_durable() const { return host_.get_store().get_durable_position() >= position_; }
+
   ReplicaHost& host_;
   const StorePosition position_;
   proto::StoredLineage report_;

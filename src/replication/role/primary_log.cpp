@@ -4,6 +4,8 @@
 #include "common/seeded_bug.h"
 #include "replication/copy_record.h"
 #include "replication/wire_codec.h"
+#include "rpc/lineage.h"
+#include "rpc/timing.h"
 
 namespace buddy {
 namespace {
@@ -104,13 +106,28 @@ void PrimaryLog::poll() {
     sent_watermark_ = get_copy().watermark;
     link_->queue_watermark({volume_, epoch_, sent_watermark_});
   }
+  forward_unreplicated_view();
+}
+
+void PrimaryLog::forward_view() {
+  const std::string view = load_view(get_copy());
+  link_->send(ForwardedView{volume_}, Buffer::copy_from(std::as_bytes(std::span(view))));
+}
+
+// A buddy that reaches the control leader reports within the first delay.
+void PrimaryLog::forward_unreplicated_view() {
+  if (!has_unreplicated_change(view_.get_lineage())) return next_forward_time_.reset();
+  const MonotonicTime now = runtime_.get_time();
+  if (!next_forward_time_) next_forward_time_ = now + kReportRepeatInterval;
+  if (now < *next_forward_time_ || !is_joined() || !link_->is_reachable()) return;
+  next_forward_time_ = now + kReportWindow;
+  forward_view();
 }
 
 void PrimaryLog::send_entry(const LogEntry& entry) {
   if (std::exchange(view_session_, joined_session_) != joined_session_ &&
       !is_bug_seeded("view_is_not_forwarded")) {
-    const std::string view = load_view(get_copy());
-    link_->send(ForwardedView{volume_}, Buffer::copy_from(std::as_bytes(std::span(view))));
+    forward_view();
   }
   sent_watermark_ = get_copy().watermark;
   last_send_time_ = runtime_.get_time();

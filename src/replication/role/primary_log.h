@@ -68,6 +68,8 @@ class PrimaryLog {
 
  private:
   bool is_joined() const { return joined_session_ != 0 && joined_session_ == link_->get_session(); }
+  void forward_view();
+  void forward_unreplicated_view();
   void send_entry(const LogEntry& entry);
   void record_buddy_progress(Sequence durable_sequence);
   void commit_entries();
@@ -83,6 +85,8 @@ class PrimaryLog {
   uint64_t joined_session_;
   uint64_t join_request_session_;
   uint64_t view_session_ = 0;  // The last one with a ForwardedView.
+  // Set while the lineage has an unreplicated change.
+  std::optional<MonotonicTime> next_forward_time_;
   Sequence buddy_durable_sequence_;
   const Sequence inherited_sequence_ = get_copy().get_last_sequence();
   // When poll() last found that the buddy was not full, lacked nothing, or had progressed.

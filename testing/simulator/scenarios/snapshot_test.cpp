@@ -488,12 +488,22 @@ TEST_F(SnapshotRestoreTest, AcknowledgedSnapshotKeepsItsName) {
   EXPECT_TRUE(resolve_snapshot(cluster->get_state(), get_path()));
 }
 
+TEST_F(SnapshotRestoreTest, NameThatOnlyThePrimaryForwardedSurvivesItsOldDisk) {
+  set_disk_conditions(*old_buddy, {.minimum_latency = 40ms, .maximum_latency = 40ms});
+  ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+  ASSERT_TRUE(is_member(*old_buddy));
+  restore_backup(*old_primary, old_disk_);
+  EXPECT_TRUE(resolve_snapshot(cluster->get_state(), get_path()));
+}
+
+// The restore begins before the primary forwards the names.
 TEST_F(SnapshotRestoreTest, SnapshotsWithoutNameKeepTheirBlocks) {
   std::vector<Buffer> expected;
   for (int index = 0; index < 2; ++index) {
-    const auto reply = cluster->execute_request(
+    cluster->get_administrator().submit_request(
         *make_create_snapshot_request(get_path() + std::to_string(index), {}));
-    ASSERT_TRUE(!reply && reply.error().code == ErrorCode::kTimeout);
+    cluster->run_for(200ms);
+    ASSERT_TRUE(cluster->get_volume(volume).get_lineage().snapshots(index).is_unreplicated());
     expected.push_back(read_snapshot(*old_primary, index));
     ASSERT_TRUE(cluster->write_blocks(volume, 0));
   }
