@@ -38,8 +38,8 @@ class LargePacketDropTest : public StallTest, public testing::WithParamInterface
 
   void start_fault() {
     for (const SimulatedHost* host : {&get_client().get_host(), reader_host_}) {
-      get_network().get_link(*host, impaired_member_->get_host()).conditions = {
-          .max_segment_bytes = 1500};
+      get_network().get_link(*host, impaired_member_->get_host()).conditions = {.max_segment_bytes =
+                                                                                    1500};
     }
     partition_processes(*impaired_member_, *intact_member_);
     isolate_from_controllers(*intact_member_);
