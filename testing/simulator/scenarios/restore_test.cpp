@@ -4,7 +4,7 @@
 
 #include "admin/snapshot_requests.h"
 #include "control/membership/intact_copies.h"
-#include "simulator/scenarios/scenario_fixture.h"
+#include "simulator/scenarios/stall_fixture.h"
 #include "simulator/schedule/workload.h"
 
 namespace buddy {
@@ -15,7 +15,7 @@ using testing::HasSubstr;
 // Includes the report of a disk that replaces a quarantined one.
 constexpr Duration kReportDelay = 8s;
 
-class RestoreScenarioTest : public ScenarioTest {
+class RestoreScenarioTest : public StallTest {
  protected:
   void start_with_backup(ClusterOptions options = make_options(900, 6)) {
     start_cluster(std::move(options));
@@ -127,6 +127,23 @@ TEST_F(RestoreScenarioTest, VolumeWithoutCompleteMemberRecovers) {
   EXPECT_TRUE(is_confirmed());
   get_client().start();
   EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+TEST_F(RestoreScenarioTest, ReadFinishesAfterTheRestoreHasUndoneAResize) {
+  start_with_backup(make_stall_options(/*server_count=*/6));
+  isolate_from_controllers(*old_primary);
+  isolate_from_controllers(*old_buddy);
+  ASSERT_TRUE(cluster->execute_request(make_resize_request("volume-1", 2 * kGiB)));
+  cluster->run_for(100ms);
+  restore_backup();
+  ASSERT_EQ(cluster->get_volume(volume).size_bytes, kGiB);
+  const auto is_finished = std::make_shared<bool>(false);
+  get_client().find_usable_attachment(volume)->handle->read(
+      kGiB, kBlockBytes, [is_finished](const Result<Buffer>&) { *is_finished = true; });
+  cluster->run_for(kStallBound);
+  check_known_failure(*is_finished, "the client keeps the size that no server has stored");
+  ASSERT_TRUE(cluster->execute_request(make_resize_request("volume-1", 2 * kGiB)));
+  EXPECT_TRUE(cluster->run_until([&] { return *is_finished; }, kStallBound));
 }
 
 TEST_F(RestoreScenarioTest, ReplacedMemberIsNotPromotedWhileLatestOneIsAbsent) {
