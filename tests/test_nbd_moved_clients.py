@@ -1,6 +1,8 @@
 """A client's rights when it changes its gateway, or cannot be told from another client."""
 
 import contextlib
+import glob
+import os
 
 import pytest
 
@@ -18,12 +20,13 @@ def cluster(create_cluster):
     return started
 
 
+def is_writable(uri):
+    with connect_uri(uri) as handle:
+        return not handle.is_read_only()
+
+
 @pytest.mark.parametrize("destination_name", ["disk+destination", "disk"])
 def test_second_guest_is_read_only_after_a_failed_migration(cluster, destination_name):
-    def is_read_only(uri):
-        with connect_uri(uri) as handle:
-            return handle.is_read_only()
-
     # With this policy, an untagged client is anonymous, as one on another host is.
     with (Gateway(cluster) as gateway, start_qemu(gateway) as holder,
           Gateway(cluster, name="third", multi_connection="never") as remote):
@@ -31,14 +34,13 @@ def test_second_guest_is_read_only_after_a_failed_migration(cluster, destination
         cluster.run("volume", "allow-handover", "disk", "--timeout", "10s")
         with start_qemu(remote, export_name=destination_name) as killed_destination:
             assert "read 4096/4096" in killed_destination.run("read 0 4k")
-        wait_until(lambda: is_read_only(remote.get_uri("disk+probe")), "the permit has expired")
+        wait_until(lambda: not is_writable(remote.get_uri("disk+probe")), "the permit has expired")
         assert holder.write(0x12)
         results = try_write(remote.get_uri("disk"), 0xaa), holder.write(0x13)
         assert results == (False, True)
 
 
-@pytest.mark.parametrize("changes_gateway", [
-    False, pytest.param(True, marks=known_bug("the moved holder uses up the permit"))])
+@pytest.mark.parametrize("changes_gateway", [False, True])
 def test_standby_survives_a_move_of_the_holder(cluster, changes_gateway):
     with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
           start_single_process_proxy(first, second) as proxy,
@@ -50,9 +52,23 @@ def test_standby_survives_a_move_of_the_holder(cluster, changes_gateway):
             if not changes_gateway:
                 first.start()
             assert source.write(0x12)
-            has_written = destination.write(0x22)
-            with check_known_bug():
-                assert has_written
+            assert destination.write(0x22)
+
+
+def test_destination_with_the_tag_of_a_disconnected_source_uses_up_the_permit(cluster):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_qemu(first, export_name="disk+vm") as source):
+        assert source.write(0x11)
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(second, export_name="disk+other") as other:
+            first.kill()
+            with start_qemu(second, export_name="disk+vm") as destination:
+                first.start()
+                assert source.write(0x12)
+                assert destination.write(0x22)
+                assert not source.write(0x13)
+                assert not other.write(0xaa)
+                assert destination.write(0x23)
 
 
 @pytest.mark.parametrize("writes_through_second", [
@@ -89,8 +105,6 @@ def test_handover_uses_up_a_renewed_permit(cluster, has_expired):
                 assert (other.write(0xaa), destination.write(0x23)) == (False, True)
 
 
-@known_bug("a guest that has moved to another gateway attaches only with its next write",
-           is_intermittent=True)
 def test_moved_guest_keeps_its_volume_while_it_only_reads(cluster):
     with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
           start_single_process_proxy(first, second) as proxy,
@@ -98,9 +112,43 @@ def test_moved_guest_keeps_its_volume_while_it_only_reads(cluster):
         assert guest.write(0x11)
         first.kill()
         assert "read 4096/4096" in guest.run("read 0 4k")
-        has_other_written = try_write(cluster.get_uri("disk"), 0x22)
+        assert not try_write(cluster.get_uri("disk"), 0x22)
+        assert not try_write(second.get_uri("disk"), 0x22)
+        assert guest.write(0x12)
+
+
+@pytest.mark.parametrize("policy", ["local", pytest.param("never", marks=known_bug(
+    "an anonymous reconnect that only reads looks like another client", is_intermittent=True))])
+def test_untagged_guest_keeps_its_volume_while_its_new_session_only_reads(cluster, policy):
+    with (Gateway(cluster, multi_connection=policy) as gateway,
+          start_qemu(gateway, reconnect_seconds=30) as guest):
+        assert guest.write(0x11)
+        gateway.kill()
+        session_paths = glob.glob(f"{gateway.address}*.sessions")
+        assert session_paths
+        for path in session_paths:
+            os.unlink(path)
+        gateway.start()
+        assert "read 4096/4096" in guest.run("read 0 4k")
+        gateway.kill()
+        gateway.start()
+        assert "read 4096/4096" in guest.run("read 0 4k")
+        has_other_written = try_write(cluster.get_uri("disk+other"), 0x22)
         with check_known_bug():
             assert not has_other_written
+        assert guest.write(0x12)
+
+
+def test_moved_guest_keeps_its_volume_through_a_failover_until_it_ends(cluster):
+    with Gateway(cluster) as first, Gateway(cluster, name="third") as second:
+        with start_qemu(first, export_name="disk+vm") as guest:
+            assert guest.write(0x11)
+        wait_until(lambda: is_writable(cluster.get_uri("disk")), "the first gateway has detached")
+        with connect_uri(second.get_uri("disk+reader")):
+            with start_qemu(second, export_name="disk+vm") as guest:
+                cluster.kill(cluster.get_volume("disk")["primary"])
+                assert not try_write(cluster.get_uri("disk"), 0x22)
+            wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the volume is free")
 
 
 @known_bug("behind a proxy, an idle guest and a killed one look alike", is_intermittent=True)

@@ -36,8 +36,13 @@ class AttachState {
   bool handle_attach_refusal(const ClientReply& reply);
   bool handle_detach_success(const ClientReply& reply);
   void handle_attach_success(const ClientReply& reply, ByteSpan payload);
+  // See kMovedOwnerFlag. 0 clears it.
+  void set_moved_owner(uint64_t owner) { moved_owner_ = owner; }
   // The next detach is the last request.
-  void stop_reading() { is_reader_ = false; }
+  void stop_reading() {
+    is_reader_ = false;
+    moved_owner_ = 0;
+  }
 
   // As the holder, a standby or a reader.
   bool is_attached() const { return is_holder_ || is_standby() || is_reader_; }
@@ -63,6 +68,7 @@ class AttachState {
   uint64_t generation_;
   // The volume's latest known owner number.
   uint64_t owner_ = 0;
+  uint64_t moved_owner_ = 0;
   Duration writer_wait_duration_{};  // See kDetachWaitExpiredFlag.
   // See kWaitExpiredFlag. Empty while a writer is connected.
   std::optional<Duration> absence_duration_;

@@ -97,6 +97,11 @@ class VolumeHandle final : public OpenVolume, public ReadSession {
                       .flags = (is_idle ? kIdleFlag : 0) | (has_no_writer ? kNoWriterFlag : 0)});
   }
 
+  void announce_moved_owner(uint64_t owner, Callback<AttachmentStatus> callback) override {
+    session_->set_moved_owner(owner);
+    inspect_attachment(/*is_idle=*/false, /*has_no_writer=*/false, std::move(callback));
+  }
+
   void set_reconnect_handler(std::function<void()> handler) override {
     session_->set_reconnect_handler(std::move(handler));
   }

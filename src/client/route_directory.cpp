@@ -87,6 +87,13 @@ void RouteDirectory::unsubscribe(VolumeId volume) {
   mark_changed(volume);
 }
 
+void RouteDirectory::report_contested_volume(VolumeId volume) {
+  proto::RouteRequest request;
+  request.set_zone(zone_);
+  request.add_contested_volumes(to_integer(volume));
+  connection_->send_to_leader(FrameType::kRouteRequest, request);
+}
+
 void RouteDirectory::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_client_controller_connected",
              "1 while a controller leads and is reachable.", has_session());

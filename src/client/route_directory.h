@@ -27,6 +27,7 @@ class RouteDirectory final : public RouteSource {
   void list_names(ListCallback callback) override;
   void subscribe(VolumeId volume) override;
   void unsubscribe(VolumeId volume) override;
+  void report_contested_volume(VolumeId volume) override;
   void collect_metrics(MetricList& metrics) const override;
 
  private:

@@ -36,6 +36,8 @@ class RouteSource {
   // Also asks for the current route, so calling it again refreshes the route.
   virtual void subscribe(VolumeId volume) = 0;
   virtual void unsubscribe(VolumeId volume) = 0;
+  // Has the leader repeat the route to all subscribers, which then check their connections.
+  virtual void report_contested_volume(VolumeId volume) = 0;
 
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };

@@ -158,6 +158,12 @@ class SharedRoutes::Proxy final : public RouteSource {
     });
   }
 
+  void report_contested_volume(VolumeId volume) override {
+    post_call([volume](Multiplexer& multiplexer, Subscriber&) {
+      multiplexer.get_directory().report_contested_volume(volume);
+    });
+  }
+
   // SharedRoutes::collect_metrics has them.
   void collect_metrics(MetricList& /*metrics*/) const override {}
 

@@ -427,6 +427,11 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   last_refusal_ = reply.status;
   if (part.is_probe && reply.status == ReplyStatus::kWrongEpoch) return send_part(part);
   if (reply.status == ReplyStatus::kWaitingForRepair) queue_.let_claims_overtake(part.request);
+  const MonotonicTime now = context_.runtime.get_time();
+  if (reply.status == ReplyStatus::kWaitingForWriter && now >= next_contest_report_time_) {
+    next_contest_report_time_ = now + kClientPresenceTimeout / 3;
+    context_.directory->report_contested_volume(volume_);
+  }
   if (part.operation == Operation::kAttach && attach_.handle_attach_refusal(reply)) {
     return send_part(part);
   }

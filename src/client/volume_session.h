@@ -45,6 +45,7 @@ class VolumeSession final : public ServerLink::User,
   void submit(VolumeRequest request);
   // See OpenVolume.
   void abandon_writes() { abandon_time_ = context_.runtime.get_time(); }
+  void set_moved_owner(uint64_t owner) { attach_.set_moved_owner(owner); }
   // Drops the requests without their callbacks, and detaches in the background.
   void release();
   // Fails the current and all later requests, and stops using the network.
@@ -134,6 +135,7 @@ class VolumeSession final : public ServerLink::User,
   std::function<void()> on_reconnect_;
 
   AttachState attach_;
+  MonotonicTime next_contest_report_time_{};
   uint64_t connection_number_;
   // A standby has queued the attach that precedes its first write.
   bool is_taking_over_ = false;

@@ -58,6 +58,8 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   std::vector<VolumeId> ids;
   for (const uint64_t id : request.volumes()) ids.push_back(VolumeId{id});
   add_routes(session, ids);
+  for (const uint64_t id : request.contested_volumes())
+    push_route(VolumeId{id}, WorkClass::kRoutes);
   if (request.has_list_names_after()) add_name_page(session, request.list_names_after());
   // Each reply is then bounded by its request, and holds at most one page of names.
   flush_outbox(session);

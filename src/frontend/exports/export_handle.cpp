@@ -17,6 +17,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
   session_->awaits_first_reconnect = session_->is_idle_holder = false;
   // For a session that was loaded from its file. The update precedes every later attach.
   context_.sessions.get_recorder().record_session(session_);
+  context_.arbiter.update_moved_owner(session_->record.volume_name, export_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
   const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
   if (may_write() && (is_owner || is_bug_seeded("open_takes_the_volume"))) {
@@ -59,6 +60,7 @@ void ExportHandle::leave_session(ConnectionEnd end) {
       is_client_running(context_.options, record)) {
     session_->is_idle_holder = true;
   }
+  context_.arbiter.update_moved_owner(record.volume_name, export_);
   context_.arbiter.detach_if_unused(record.volume_name, export_, is_connection_lost);
   session_->is_broken |=
       is_connection_lost && !(is_bug_seeded("close_ends_session") && socket_.has_peer_closed());

@@ -42,6 +42,13 @@ bool may_be_moved_writer(ClientKey key, const ClaimGrant& grant, const VolumeInf
          });
 }
 
+bool is_last_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& info) {
+  return get_client_kind(key) != ClientKind::kAnonymous &&
+         std::ranges::any_of(grant.records, [&](const ClientRecord& record) {
+           return record.key == key && record.claim.owner == info.owner;
+         });
+}
+
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -197,7 +204,8 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
       }
     }
     // An open takes nothing from another client, whose silent connection may recover.
-    if (match != Match::kNone || session->record.role == SessionRole::kWriter) {
+    if (match != Match::kNone || session->record.role == SessionRole::kWriter ||
+        session->record.continues_last_writer) {
       is_decided &= close_dead_connections(
           *session, runtime_.get_time() - opening.start_time,
           /*may_close_silent=*/match == Match::kCertain && !opening.record.tag.empty());
@@ -319,6 +327,8 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
       record.claim.is_granted() && (is_continued || record.claim.is_current(info.owner));
   record.role = is_writable ? SessionRole::kClaimant : SessionRole::kReader;
   record.may_have_written = is_writable && may_be_last_writer;
+  record.continues_last_writer =
+      is_writable && opening->grant && is_last_writer(record.key, *opening->grant, info);
   if (opening->request.is_query) {
     return finish_opening(opening, std::make_shared<Session>(Session{record}));
   }

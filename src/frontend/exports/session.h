@@ -12,13 +12,17 @@ namespace buddy {
 // reconnects by name alone, so the session is what ties a reconnect to the claim that the client
 // got when it first opened the export.
 struct Session {
-  // These three judge by the latest owner that `info` knows.
+  // These four judge by the latest owner that `info` knows.
   bool may_write(const VolumeInfo& info) const {
     return record.role != SessionRole::kReader && !is_fenced(info) &&
            record.claim.is_current(info.owner);
   }
   bool is_last_writer(const VolumeInfo& info) const {
     return record.role != SessionRole::kReader && record.claim.owner == info.owner;
+  }
+  // The session's tag or process wrote last, in another session.
+  bool is_moved_writer(const VolumeInfo& info) const {
+    return record.continues_last_writer && may_write(info) && !is_last_writer(info);
   }
   // The client has written, and another has taken the volume since.
   bool is_fenced(const VolumeInfo& info) const {

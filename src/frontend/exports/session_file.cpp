@@ -35,7 +35,8 @@ struct StoredRecord {
   ClientKey key{};
   uint64_t owner_limit = 0;
   uint64_t generation = 0;
-  std::array<char, 68> tag{};
+  std::array<char, 67> tag{};
+  uint8_t continues_last_writer = 0;
   ClientState recorded_state{};
   uint8_t may_have_written = 0;
   uint8_t is_ended = 0;
@@ -70,6 +71,7 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .key = record.key,
                       .owner_limit = record.claim.owner_limit,
                       .generation = record.claim.generation,
+                      .continues_last_writer = static_cast<uint8_t>(record.continues_last_writer),
                       .recorded_state = record.recorded_state,
                       .may_have_written = static_cast<uint8_t>(record.may_have_written),
                       .is_ended = static_cast<uint8_t>(record.is_ended),
@@ -102,6 +104,7 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .key = stored.key,
           .recorded_state = stored.recorded_state,
           .may_have_written = stored.may_have_written != 0,
+          .continues_last_writer = stored.continues_last_writer != 0,
           .is_ended = stored.is_ended != 0};
 }
 

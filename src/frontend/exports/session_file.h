@@ -78,6 +78,8 @@ struct SessionRecord {
   // The client may have been the last writer in an earlier session, so another client's write
   // fences it although this session has not written.
   bool may_have_written = false;
+  // The same tag or process was the last writer when this session started.
+  bool continues_last_writer = false;
   // Only the volume's record remains to be removed.
   bool is_ended = false;
 };

@@ -5,6 +5,19 @@
 #include "frontend/exports/client_matcher.h"
 
 namespace buddy {
+namespace {
+
+void announce_moved_owner(const std::shared_ptr<Export>& target) {
+  // The volume owns this callback, which must therefore not own the export.
+  target->volume->announce_moved_owner(target->moved_owner,
+                                       [weak_target = std::weak_ptr(target)](const auto& status) {
+                                         if (status || !is_retryable(status.error().code)) return;
+                                         if (const auto retained = weak_target.lock())
+                                           announce_moved_owner(retained);
+                                       });
+}
+
+}  // namespace
 
 WriteArbiter::WriteArbiter(Runtime& runtime, const GatewayOptions& options,
                            const SessionTable& sessions, std::function<void()> on_finished)
@@ -15,10 +28,10 @@ WriteArbiter::WriteArbiter(Runtime& runtime, const GatewayOptions& options,
       retries_(runtime) {}
 
 ClaimOptions WriteArbiter::get_claim_options(const std::string& volume_name, const Export& target,
-                                             Duration waited) const {
+                                             Duration waited, uint64_t owner) const {
   return {.is_forced = options_.is_attach_forced,
-          .has_other_writer =
-              std::ranges::any_of(list_writers(volume_name, target), [&](const auto& writer) {
+          .has_other_writer = std::ranges::any_of(
+              list_other_writers(volume_name, target, owner), [&](const auto& writer) {
                 return writer->is_idle_holder || has_live_connection(*writer, waited);
               })};
 }
@@ -36,6 +49,14 @@ void WriteArbiter::update_idle_holder(const std::shared_ptr<Session>& session,
   if (!is_retaining_) attach_volume(session, target, [](const Result<>&) {});
 }
 
+void WriteArbiter::update_moved_owner(const std::string& volume_name,
+                                      const std::shared_ptr<Export>& target) {
+  if (is_retaining_) return;
+  const uint64_t owner =
+      list_moved_writers(volume_name, *target).empty() ? 0 : target->data->get_info().owner;
+  if (std::exchange(target->moved_owner, owner) != owner) announce_moved_owner(target);
+}
+
 void WriteArbiter::start_attach(const Attach& attach) {
   if (attach.session->sockets.empty() && !attach.session->is_idle_holder) return;
   const SessionRecord& record = attach.session->record;
@@ -45,14 +66,15 @@ void WriteArbiter::start_attach(const Attach& attach) {
   // Force overrides only other gateways' writers, so a dead one here must be closed first.
   if (!record.claim.is_handover() ||
       (record.claim.is_granted() && !record.claim.is_under_permit())) {
-    for (const auto& writer : list_writers(record.volume_name, target)) {
+    for (const auto& writer : list_other_writers(record.volume_name, target, record.claim.owner)) {
       is_ready &= close_dead_connections(*writer, runtime_.get_time() - attach.start_time,
                                          /*may_close_silent=*/true);
     }
   }
   if (!is_ready) return retries_.push([this, attach] { start_attach(attach); });
 
-  const ClaimOptions options = get_claim_options(record.volume_name, target);
+  const ClaimOptions options =
+      get_claim_options(record.volume_name, target, /*waited=*/{}, record.claim.owner);
   // The previous writer's later writes must not execute under the new attachment.
   const uint64_t previous_owner = std::exchange(target.writing_owner, 0);
   target.is_attaching = target.needs_detach = true;
@@ -108,6 +130,26 @@ SessionList WriteArbiter::list_writers(const std::string& volume_name, const Exp
     return !is_present || session->record.claim.owner != target.writing_owner ||
            !session->may_write(target.data->get_info());
   });
+  return sessions;
+}
+
+SessionList WriteArbiter::list_moved_writers(const std::string& volume_name,
+                                             const Export& target) const {
+  SessionList sessions = sessions_.list_sessions(volume_name);
+  std::erase_if(sessions, [&](const std::shared_ptr<Session>& session) {
+    const VolumeInfo info = target.data->get_info();
+    return session->sockets.empty() || session->record.volume != info.id ||
+           !session->is_moved_writer(info);
+  });
+  return sessions;
+}
+
+SessionList WriteArbiter::list_other_writers(const std::string& volume_name, const Export& target,
+                                             uint64_t owner) const {
+  SessionList sessions = list_writers(volume_name, target);
+  std::ranges::copy(list_moved_writers(volume_name, target), std::back_inserter(sessions));
+  std::erase_if(sessions,
+                [&](const auto& session) { return session->record.claim.owner == owner; });
   return sessions;
 }
 

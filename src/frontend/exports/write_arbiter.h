@@ -14,9 +14,9 @@ class WriteArbiter {
   WriteArbiter(Runtime& runtime, const GatewayOptions& options, const SessionTable& sessions,
                std::function<void()> on_finished);
 
-  // `waited` is as in has_live_connection.
+  // `waited` is as in has_live_connection. The sessions of the claim `owner` are no other writers.
   ClaimOptions get_claim_options(const std::string& volume_name, const Export& target,
-                                 Duration waited = {}) const;
+                                 Duration waited, uint64_t owner = 0) const;
   // On success, the session's owner is `target`'s writing_owner. `callback` never runs inside this
   // call, nor if the session has no connection left by its turn.
   void attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
@@ -24,6 +24,9 @@ class WriteArbiter {
   // Attaches or detaches the volume, as the session's is_idle_holder says.
   void update_idle_holder(const std::shared_ptr<Session>& session,
                           const std::shared_ptr<Export>& target);
+  // Tells the primary whether a moved writer is connected. An attach for it would fence its
+  // client's earlier session, although this connection may be a tool that only reads.
+  void update_moved_owner(const std::string& volume_name, const std::shared_ptr<Export>& target);
   // With `is_connection_lost`, nobody awaits the unfinished writes. They are not retried, because
   // the detach and every later request would wait for them.
   void detach_if_unused(const std::string& volume_name, const std::shared_ptr<Export>& target,
@@ -44,6 +47,11 @@ class WriteArbiter {
   void start_attach(const Attach& attach);
   // The sessions that may submit writes, and are connected or idle holders.
   SessionList list_writers(const std::string& volume_name, const Export& target) const;
+  // The connected sessions for which Session::is_moved_writer holds.
+  SessionList list_moved_writers(const std::string& volume_name, const Export& target) const;
+  // Both kinds, without the sessions of the claim `owner`.
+  SessionList list_other_writers(const std::string& volume_name, const Export& target,
+                                 uint64_t owner) const;
 
   Runtime& runtime_;
   const GatewayOptions& options_;

@@ -171,6 +171,10 @@ class MemoryVolume final : public OpenVolume {
     });
   }
 
+  void announce_moved_owner(uint64_t /*owner*/, Callback<AttachmentStatus> callback) override {
+    control_executor_.post([=] { callback(AttachmentStatus{}); });
+  }
+
   void set_reconnect_handler(std::function<void()> handler) override {
     cluster_.on_reconnect = std::move(handler);
   }

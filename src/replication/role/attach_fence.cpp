@@ -91,6 +91,7 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
 
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
+  record_moved_owner(request);
   if (!is_holder(request, header.attach_generation) &&
       !is_bug_seeded("attach_generation_is_ignored")) {
     if (has_flag(header, kReaderFlag | kStandbyFlag) && !is_modification(header.operation)) {
@@ -142,6 +143,7 @@ bool AttachFence::may_append(Operation operation) const {
 AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
                                                  uint64_t decided_reservation) {
   const Operation operation = request.header.operation;
+  record_moved_owner(request);
   if (operation == Operation::kInspect) {
     const ReplyStatus status = admit_user(request);
     if (const auto user = users_.find(request.client); user != users_.end()) {
@@ -166,6 +168,7 @@ AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
       highest_connection_number_ = 0;
       mark_disconnected_readers();
     }
+    if (attachment->owner != newest_.owner) moved_owners_.clear();
     newest_ = *attachment;
     std::erase_if(users_, [this](const auto& user) {
       return user.second.owner != 0 && get_permit_number(user.second.owner) <= newest_.owner;
@@ -272,6 +275,23 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   return payload;
 }
 
+void AttachFence::record_moved_owner(const PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  const bool is_current = has_flag(header, kMovedOwnerFlag) && header.owner == newest_.owner;
+  if (!is_current && !moved_owners_.contains(request.client)) return;
+  MovedOwner& entry = moved_owners_[request.client];
+  if (header.connection_number < entry.connection_number) return;
+  entry = {header.connection_number, is_current ? header.owner : 0};
+}
+
+std::vector<ClientId> AttachFence::list_moved_owner_clients() const {
+  std::vector<ClientId> clients;
+  for (const auto& [client, entry] : moved_owners_) {
+    if (entry.owner == newest_.owner) clients.push_back(client);
+  }
+  return clients;
+}
+
 ReplyStatus AttachFence::admit_user(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   if (has_flag(header, kStandbyFlag) && get_permit_number(header.owner) <= newest_.owner) {
@@ -291,7 +311,8 @@ ReplyStatus AttachFence::admit_user(const PendingRequest& request) {
     return ReplyStatus::kSuperseded;
   }
   mark_disconnected_readers();
-  users_[request.client] = {header.owner, has_flag(header, kIdleFlag)};
+  users_[request.client] = {has_flag(header, kStandbyFlag) ? header.owner : 0,
+                            has_flag(header, kIdleFlag)};
   return ReplyStatus::kOk;
 }
 
@@ -490,9 +511,13 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
   }
   if (!is_claim_valid(claim) && !is_bug_seeded("replaced_owner_resumes"))
     return ReplyStatus::kFenced;
-  const bool has_permit_claim =
+  bool has_permit_claim =
       is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0 &&
       newest_.last_owner - claim.owner_limit < newest_.permit_count * kPermitStride;
+  // See may_be_moved_source.
+  has_permit_claim |= is_handover_pending() && claim.is_handover() && !claim.is_under_permit() &&
+                      !has_flag(request.header, kForceFlag) && is_owner_request(request) &&
+                      check_other_writers(request) == ReplyStatus::kAttachedElsewhere;
   const ReplyStatus status = has_permit_claim ? ReplyStatus::kOk : check_other_writers(request);
   // The holder was absent at the grant and has not written since, so it may have reconnected only
   // to detach.
@@ -562,7 +587,8 @@ WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
   WriteClaim claim{.owner = generate_owner(),
                    .generation = newest_.client == ClientId{} ? newest_.generation : UINT64_MAX,
                    .sequence = kMaxSequence};
-  if (has_flag(request.header, kLastWriterFlag) && is_handover_pending()) {
+  const bool is_moved_source = may_be_moved_source(request);
+  if (is_moved_source || (has_flag(request.header, kLastWriterFlag) && is_handover_pending())) {
     claim.owner = newest_.owner + 1 + runtime_.generate_random() % kLastWriterStride;
   }
   if (is_standby_request(request) || request.header.operation == Operation::kAttach) {
@@ -570,7 +596,7 @@ WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
   } else if (check_other_writers(request) == ReplyStatus::kOk) {
     claim.owner_limit = newest_.owner + 1;
     const bool is_forced = has_flag(request.header, kForceFlag) && newest_.client != ClientId{};
-    if (!is_forced) claim.sequence = copy_.watermark;
+    if (!is_forced && !is_moved_source) claim.sequence = copy_.watermark;
   }
   return claim;
 }
@@ -602,28 +628,36 @@ bool AttachFence::is_claim_valid(const WriteClaim& claim) const {
 }
 
 ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) const {
-  if (newest_.client == request.client && has_flag(request.header, kOtherWriterFlag)) {
+  std::vector<ClientId> writers = list_moved_owner_clients();
+  if (has_flag(request.header, kOtherWriterFlag) &&
+      (newest_.client == request.client || std::ranges::count(writers, request.client) != 0)) {
     return ReplyStatus::kAttachedElsewhere;
   }
   if (has_flag(request.header, kForceFlag)) return ReplyStatus::kOk;
   // A rollback, which has no client, must not change the data under a reader either.
   const bool is_rollback = request.client == ClientId{};
-  std::vector<ClientId> writers;
+  const bool is_owner = is_owner_request(request);
+  if (is_owner) writers.clear();
   for (const auto& [client, user] : users_) {
     if (!is_user_present(client, user)) continue;
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
   }
   const auto holder = users_.find(newest_.client);
-  const bool is_holder_exempt =
-      is_rollback ? holder != users_.end() && holder->second.is_idle : is_moved_owner(request);
+  const bool is_holder_exempt = is_rollback ? holder != users_.end() && holder->second.is_idle
+                                            : is_owner && find_idle_holder() != nullptr;
   if (newest_.client != ClientId{} && !is_holder_exempt) writers.push_back(newest_.client);
   std::erase(writers, request.client);
   bool may_be_alive =
-      is_discovering_clients() && (!writers.empty() || newest_.last_owner > newest_.owner);
+      is_discovering_clients() &&
+      (!writers.empty() || newest_.last_owner > newest_.owner ||
+       (!is_owner && ClientTable(newest_.client_records).has_moved_owner(newest_.owner)));
   for (const ClientId writer : writers) {
     const ClientPresence presence = clients_.probe_client(writer);
     if (presence == ClientPresence::kConnected) {
-      return !is_rollback && writer == newest_.client && is_idle_holder_unconfirmed(request)
+      // A new primary learns that the holder is idle only from its next kInspect.
+      const bool may_yield =
+          is_idle_holder_unconfirmed(request) || (is_owner && may_omit_clients());
+      return !is_rollback && writer == newest_.client && may_yield
                  ? ReplyStatus::kWaitingForDetach
                  : ReplyStatus::kAttachedElsewhere;
     }
@@ -647,8 +681,7 @@ const AttachFence::User* AttachFence::find_idle_holder() const {
   return is_idle ? &holder->second : nullptr;
 }
 
-bool AttachFence::is_moved_owner(const PendingRequest& request) const {
-  if (find_idle_holder() == nullptr) return false;
+bool AttachFence::is_owner_request(const PendingRequest& request) const {
   const ClientTable table(newest_.client_records);
   const std::optional<ClientKey> key = table.find_client_key(newest_.owner);
   ByteSpan payload = request.data.span();
@@ -675,8 +708,15 @@ bool AttachFence::has_permit() const {
          is_handover_pending();
 }
 
+bool AttachFence::may_be_moved_source(const PendingRequest& request) const {
+  return has_permit() && !has_flag(request.header, kForceFlag) && is_owner_request(request) &&
+         ClientTable(newest_.client_records).has_standby_beside_tag(newest_.owner) &&
+         check_other_writers(request) != ReplyStatus::kAttachedElsewhere;
+}
+
 bool AttachFence::is_standby_request(const PendingRequest& request) const {
-  return has_permit() && !has_flag(request.header, kLastWriterFlag);
+  return has_permit() && !has_flag(request.header, kLastWriterFlag) &&
+         !may_be_moved_source(request);
 }
 
 bool AttachFence::is_handover_pending() const {

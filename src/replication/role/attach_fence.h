@@ -16,7 +16,8 @@
 // holder has left, a further permit only renews the pending one, even if that has expired.
 //
 // Attachment::client_records has the claims that gateways have recorded for their sessions. They do
-// not affect an attach, but one that may still write prevents a reservation without force.
+// not decide whether a claim is valid, but one that may still write prevents a reservation without
+// force.
 //
 // A reservation makes the check for clients and a deletion or a rollback one step. It is a log
 // entry that keeps every client out, and has the number after the view's decided_reservation. The
@@ -107,6 +108,14 @@ class AttachFence {
     uint64_t repeated_owner = 0;  // See require_repetition.
   };
 
+  struct MovedOwner {
+    uint64_t connection_number = 0;
+    uint64_t owner = 0;  // 0 after a request without kMovedOwnerFlag.
+  };
+
+  void record_moved_owner(const PendingRequest& request);
+  // The readers to which the owner's tag or process is connected.
+  std::vector<ClientId> list_moved_owner_clients() const;
   // Records a reader or a standby, and returns kOk if it may read.
   ReplyStatus admit_user(const PendingRequest& request);
   void mark_disconnected_readers();
@@ -152,8 +161,8 @@ class AttachFence {
   bool is_idle_holder_unconfirmed(const PendingRequest& request) const;
   // The holder's entry, if the owner has no connection to it. Otherwise null.
   const User* find_idle_holder() const;
-  // Whether the request is for the owner's tag or process, which has no connection to the holder.
-  bool is_moved_owner(const PendingRequest& request) const;
+  // Whether the request is for the owner's tag or process.
+  bool is_owner_request(const PendingRequest& request) const;
   uint64_t generate_owner() const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;
@@ -162,6 +171,10 @@ class AttachFence {
   bool has_connected_holder() const {
     return newest_.client != ClientId{} && may_be_connected(newest_.client);
   }
+  // Under a permit, the owner's tag is a source that has moved, or a destination that keeps the
+  // tag. It is probably the source if that is disconnected and another standby exists. Its claim
+  // then uses up the permit only if it has to displace a connected writer.
+  bool may_be_moved_source(const PendingRequest& request) const;
   bool is_standby_request(const PendingRequest& request) const;
   // The last permit has been neither used nor revoked. It may have expired.
   bool is_handover_pending() const;
@@ -185,6 +198,8 @@ class AttachFence {
   // They announce themselves in each epoch. An absent reader counts until another client comes,
   // because it may be restarting.
   std::map<ClientId, User> users_;
+  // From the latest request of each reader that has sent kMovedOwnerFlag.
+  std::map<ClientId, MovedOwner> moved_owners_;
   // One per recent client, oldest first. The generation cannot fence an abandoned attach if the
   // client's later request changed nothing.
   std::vector<LastChange> last_changes_;

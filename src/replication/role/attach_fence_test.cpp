@@ -195,6 +195,20 @@ TEST_F(AttachFenceTest, OnlyAnAttachThatBeganAfterThePermitFencesAnAbsentHolder)
             ReplyStatus::kOk);
 }
 
+TEST_F(AttachFenceTest, OwnerWaitsUntilANewPrimaryKnowsThatItsHolderIsIdle) {
+  const ClaimRequest query{.key = make_client_key(ClientKind::kTag, "vm")};
+  const ClientRecord record{request_claim(kClient), query.key, ClientState::kOpen};
+  ASSERT_EQ(record_client(record), ReplyStatus::kOk);
+  ASSERT_EQ(submit_claim(kClient, record.claim), ReplyStatus::kOk);
+  start_epoch();
+  EXPECT_EQ(submit_request(kThirdClient, {.operation = Operation::kRequestClaim},
+                           Buffer::copy_from(encode_struct(query))),
+            ReplyStatus::kWaitingForDetach);
+  ASSERT_EQ(submit_change(kClient, Operation::kInspect, 0, kReaderFlag | kNoWriterFlag),
+            ReplyStatus::kOk);
+  EXPECT_TRUE(request_claim(kThirdClient, query).is_granted());
+}
+
 TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);

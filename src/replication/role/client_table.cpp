@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace buddy {
+namespace {
+
+bool may_write(const ClientRecord& record, uint64_t volume_owner) {
+  return record.state == ClientState::kOpen && record.is_current(volume_owner);
+}
+
+}  // namespace
 
 static_assert((kMaxClientRecords - ClientTable::kMaxSessionCount - 1) * sizeof(ClientRecord) >=
               ClientKeySet::kMaxEncodedBytes);
@@ -53,7 +60,23 @@ std::optional<ClientKey> ClientTable::find_client_key(uint64_t owner) const {
 
 bool ClientTable::has_possible_writer(uint64_t volume_owner) const {
   return std::ranges::any_of(records_, [volume_owner](const ClientRecord& record) {
-    return record.state == ClientState::kOpen && record.is_current(volume_owner);
+    return may_write(record, volume_owner);
+  });
+}
+
+bool ClientTable::has_moved_owner(uint64_t volume_owner) const {
+  const std::optional<ClientKey> key = find_client_key(volume_owner);
+  return std::ranges::any_of(records_, [&](const ClientRecord& record) {
+    return record.key == key && record.claim.owner != volume_owner &&
+           may_write(record, volume_owner);
+  });
+}
+
+bool ClientTable::has_standby_beside_tag(uint64_t volume_owner) const {
+  const std::optional<ClientKey> key = find_client_key(volume_owner);
+  if (!key || get_client_kind(*key) != ClientKind::kTag) return false;
+  return std::ranges::any_of(records_, [&](const ClientRecord& record) {
+    return record.key != key && record.claim.is_under_permit() && may_write(record, volume_owner);
   });
 }
 

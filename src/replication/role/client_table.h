@@ -25,6 +25,10 @@ class ClientTable {
   std::optional<ClientKey> find_client_key(uint64_t owner) const;
   // `volume_owner` is Attachment::owner, here and below.
   bool has_possible_writer(uint64_t volume_owner) const;
+  // Whether the owner's tag or process has a later session, which may write.
+  bool has_moved_owner(uint64_t volume_owner) const;
+  // Whether the owner is a tag, and another client may write under a permit.
+  bool has_standby_beside_tag(uint64_t volume_owner) const;
 
   // Inserts, changes or removes the session's record, as its state says.
   void update_record(const ClientRecord& update, uint64_t volume_owner);

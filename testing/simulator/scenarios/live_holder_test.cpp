@@ -1,7 +1,6 @@
 // Faults in which a running holder can lose its volume to a client that does not use force.
 
 #include "rpc/client_messages.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -166,7 +165,7 @@ TEST_F(LiveHolderTest, IdleHolderKeepsVolumeAfterADroppedConnectionToAPrimaryWit
   isolate_from_controllers(get_primary());
   cluster->run_for(5s);
   attach_after_dropped_connection();
-  check_known_failure(!is_fenced(*handle), "only the primary asks the leader to repeat the route");
+  EXPECT_FALSE(is_fenced(*handle));
 }
 
 TEST_F(LiveHolderTest, StandbyWhoseAttachIsDelayedPastItsPermitDoesNotFenceTheHolder) {

@@ -1,0 +1,36 @@
+# A tag that moved to another gateway lost its volume, or ended a migration
+
+**Found by** the model that tested the clients.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| Another client took the volume while the moved guest only read | Its new session attached only at a write | The gateway sets `kMovedOwnerFlag` while that session is connected, and the primary counts it as a writer |
+| A source that moved gave the destination `EPERM` | Its claim was a standby's | If the holder is disconnected and a standby with another identity exists, the tag's owner number is below the permit's |
+
+A destination that keeps the tag can get that claim too. So the source's writes do not void it, and it may fence a connected writer,
+which uses up the permit. If the source has left before that destination's first write, the permit stays in force.
+
+The first version covered only tags. That tester's random model of the one-writer rule then showed the same loss three times in 125 runs,
+for untagged processes that had moved or whose session file was deleted. The session now stores that it continues the last writer, in a
+byte that was zero. The model also showed a moved tag that was refused just after a failover, probably because the new primary did not
+know yet that the holder was idle. Such a request now waits (`AttachFenceTest.OwnerWaitsUntilANewPrimaryKnowsThatItsHolderIsIdle`).
+
+**Cost.** A tool with the tag of a killed guest keeps other writers out until it disconnects, as it already did on the guest's own
+gateway. While a tag has such a second session, a new primary delays other writers for 3 s.
+
+**Not built.** Attaching at the open would let `qemu-img info` with a guest's tag fence that guest. Attaching under the old owner
+number would displace the first gateway, which would not know that it has to attach again.
+
+**Tests.** `test_moved_guest_keeps_*` and `test_standby_survives_a_move_of_the_holder` fail on de6a1c4.
+`test_destination_with_the_tag_of_a_disconnected_source_uses_up_the_permit` passes before and after.
+
+## What has no fix
+
+The two runs of each row give the gateways and the primary the same input, and need opposite results. No fix was built for them.
+
+| expected failure | the same input | kept |
+| --- | --- | --- |
+| `test_tagged_guest_returns_to_its_first_gateway` | A VM is started again with its tag on the second gateway, and writes. The stale first VM then returns | The refusal, or it would overwrite newer data |
+| `test_idle_guest_behind_a_proxy_*` | The guest dies during the gateway's restart, and its replacement writes | The takeover, which is documented for a disconnected holder. The idle guest is fenced, and overwrites nothing |
+| `test_untagged_guest_keeps_*`, if anonymous | The guest has died, a remote tool reads, and the guest's replacement writes | The takeover, because a reader must not stop a VM from starting |
+| `test_only_guest_writes_although_*` | The predecessor is alive and idle, and has sent no `DISC` | The documented refusal after 3 s. A longer wait fails with a longer delay |
