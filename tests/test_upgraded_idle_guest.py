@@ -6,7 +6,7 @@ import struct
 import pytest
 
 from gateways import Gateway
-from known_bugs import check_known_bug, known_bug
+from harness import wait_until
 from nbd_tools import start_qemu, try_write
 
 SLOT_BYTES = 512
@@ -28,17 +28,23 @@ def set_record_versions(session_file, version):
     session_file.write_bytes(content)
 
 
-@pytest.mark.parametrize("version", [
-    3, pytest.param(2, marks=known_bug("only a record with an origin has an idle holder"))])
-def test_idle_guest_keeps_its_volume_after_an_upgrade(create_cluster, version):
+def upgrade_gateway(gateway, former_version):
+    gateway.stop()
+    set_record_versions(gateway.find_session_file(), former_version)
+    gateway.start()
+
+
+@pytest.mark.parametrize("version, export_name", [(3, "disk"), (2, "disk"), (2, "disk+vm")])
+def test_idle_guest_keeps_its_volume_after_an_upgrade(create_cluster, version, export_name):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
-    with Gateway(cluster) as gateway, start_qemu(gateway, reconnect_seconds=30) as guest:
-        assert guest.write(0x11)
-        gateway.stop()
-        set_record_versions(gateway.find_session_file(), version)
-        gateway.start()
-        has_other_written = try_write(gateway.get_uri("disk"), 0x22)
-        with check_known_bug():
-            assert not has_other_written
-        assert guest.write(0x12)
+    with Gateway(cluster) as gateway:
+        with start_qemu(gateway, reconnect_seconds=30, export_name=export_name) as guest:
+            assert guest.write(0x11)
+            upgrade_gateway(gateway, version)
+            assert not try_write(gateway.get_uri("disk"), 0x22)
+            assert guest.write(0x12)
+            upgrade_gateway(gateway, version)
+            assert not try_write(gateway.get_uri("disk"), 0x22)
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x33),
+                   "the killed guest's volume is writable")

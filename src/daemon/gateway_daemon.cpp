@@ -42,7 +42,7 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
 
 Result<> run_gateway(const GatewayConfig& config) {
   GatewayOptions options = config.options;
-  options.is_process_running = is_process_running;
+  options.get_process_state_by_id = get_process_state_by_id;
   options.get_process_state = get_process_state;
   options.client.description =
       fmt::format("gateway {}, {}", options.client.gateway_name, describe_own_process());

@@ -40,7 +40,9 @@ struct GatewayOptions {
   // Wildcard patterns of the volumes that several clients of this gateway may write at once.
   std::vector<std::string> shared_exports;
   // For a PeerIdentity::id with is_process.
-  std::function<bool(const std::string&)> is_process_running = [](const auto&) { return true; };
+  std::function<ProcessState(const std::string&)> get_process_state_by_id = [](const auto&) {
+    return ProcessState::kUnknown;
+  };
   std::function<ProcessState(const PeerOrigin&)> get_process_state = [](const auto&) {
     return ProcessState::kUnknown;
   };

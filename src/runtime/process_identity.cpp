@@ -136,6 +136,12 @@ uint64_t read_start_ticks(pid_t pid) {
   return std::strtoull(read_status_field(pid, kStartTimeField).c_str(), nullptr, 10);
 }
 
+bool has_process_exited(pid_t pid) {
+  return (kill(pid, 0) != 0 && errno != EPERM) ||
+         (read_status_field(pid, kStateField) == "Z" &&
+          read_status_field(pid, kThreadCountField) == "1");
+}
+
 uint32_t get_own_namespace(std::string_view type) {
   struct stat status {};
   stat(fmt::format("/proc/self/ns/{}", type).c_str(), &status);
@@ -333,12 +339,17 @@ bool has_local_tcp_peer_closed(int socket) {
   return found && found->idiag_state != TCP_ESTABLISHED;
 }
 
-bool is_process_running(const std::string& id) {
-  return inspect_processes(true, [&] {
+ProcessState get_process_state_by_id(const std::string& id) {
+  return inspect_processes(ProcessState::kUnknown, [&] {
     const pid_t pid = parse_pid(id);
     // Only a reboot is known to end a process of another pid namespace.
-    if (pid == 0) return id.ends_with(get_boot_id());
-    return (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid).starts_with(id);
+    if (pid == 0)
+      return id.ends_with(get_boot_id()) ? ProcessState::kUnknown : ProcessState::kEnded;
+    if (has_process_exited(pid) || !make_process_id(pid).starts_with(id)) {
+      return ProcessState::kEnded;
+    }
+    // Without a start time, `id` also matches a later process with that pid.
+    return read_start_ticks(pid) != 0 ? ProcessState::kRunning : ProcessState::kUnknown;
   });
 }
 
@@ -348,11 +359,7 @@ ProcessState get_process_state(const PeerOrigin& origin) {
     if (origin.boot_hash != get_boot_hash()) return ProcessState::kEnded;
     const auto pid = static_cast<pid_t>(origin.pid);
     if (pid <= 0 || origin.pid_namespace != get_own_namespace("pid")) return ProcessState::kUnknown;
-    if (kill(pid, 0) != 0 && errno != EPERM) return ProcessState::kEnded;
-    if (read_status_field(pid, kStateField) == "Z" &&
-        read_status_field(pid, kThreadCountField) == "1") {
-      return ProcessState::kEnded;
-    }
+    if (has_process_exited(pid)) return ProcessState::kEnded;
     // Another process may have the pid by now.
     PeerOrigin current = make_origin();
     current.pidfd_inode = read_pidfd_inode(pid);

@@ -28,7 +28,7 @@ bool has_local_tcp_peer_closed(int socket);
 
 // `id` is a PeerIdentity::id with is_process, or a parent_id, as seen from this pid namespace and
 // by this user.
-bool is_process_running(const std::string& id);
+ProcessState get_process_state_by_id(const std::string& id);
 // `origin` may come from any observer.
 ProcessState get_process_state(const PeerOrigin& origin);
 

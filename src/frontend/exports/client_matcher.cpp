@@ -44,19 +44,22 @@ bool have_same_peer(const SessionRecord& left, const SessionRecord& right) {
   return left.peer_id == right.peer_id || is_same_process(left.origin, right.origin);
 }
 
+ProcessState get_peer_state(const GatewayOptions& options, const SessionRecord& record) {
+  return record.origin.boot_hash == 0 ? options.get_process_state_by_id(record.peer_id)
+                                      : options.get_process_state(record.origin);
+}
+
 bool has_client_ended(const GatewayOptions& options, const SessionRecord& record) {
   // A tag outlives the process that presented it.
   if ((!record.tag.empty() && !record.is_former_tag_user()) || is_anonymous(options, record)) {
     return false;
   }
-  return record.origin.boot_hash == 0
-             ? !options.is_process_running(record.peer_id)
-             : options.get_process_state(record.origin) == ProcessState::kEnded;
+  return get_peer_state(options, record) == ProcessState::kEnded;
 }
 
 bool is_client_running(const GatewayOptions& options, const SessionRecord& record) {
   return !is_anonymous(options, record) &&
-         options.get_process_state(record.origin) == ProcessState::kRunning;
+         get_peer_state(options, record) == ProcessState::kRunning;
 }
 
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client) {

@@ -519,7 +519,9 @@ TEST_F(ExportOpenerTest, FirstWriteOfAStandbyFencesTheWriterDurably) {
 
 TEST_F(ExportOpenerTest, SessionOfAnEndedProcessIsRemoved) {
   const auto ended_process = std::make_shared<std::string>();
-  options.is_process_running = [=](const std::string& id) { return id != *ended_process; };
+  options.get_process_state_by_id = [=](const std::string& id) {
+    return id == *ended_process ? ProcessState::kEnded : ProcessState::kUnknown;
+  };
   options.shared_exports = {"disk"};
   start_writer("ended");
   start_writer("running");

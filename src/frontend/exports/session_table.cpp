@@ -38,7 +38,9 @@ SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, Expo
       recorder_(exports, std::move(on_recorded)),
       cleanup_timer_(runtime.create_timer([this] {
         cleanup_timer_->start(kCleanupInterval);
-        std::erase_if(client_processes_, std::not_fn(options_.is_process_running));
+        std::erase_if(client_processes_, [this](const std::string& id) {
+          return options_.get_process_state_by_id(id) == ProcessState::kEnded;
+        });
         verify_files();
       })),
       retention_timer_(runtime.create_timer([this] { update_retained_exports(); })) {}
@@ -179,7 +181,7 @@ void SessionTable::update_retained_exports() {
     if (record.role == SessionRole::kReader) {
       abandon_session(session);
     } else if (session->is_idle_holder &&
-               options_.get_process_state(record.origin) == ProcessState::kEnded) {
+               get_peer_state(options_, record) == ProcessState::kEnded) {
       release_export(session);
     } else if (runtime_.get_time() >= session->next_refresh_time) {
       session->next_refresh_time = runtime_.get_time() + kRefreshInterval;
