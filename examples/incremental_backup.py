@@ -15,6 +15,8 @@ import json
 import os
 import subprocess
 import sys
+import urllib.parse
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -23,6 +25,8 @@ import nbd  # type: ignore[import]
 
 MAX_STATUS_BYTES = 2**30
 MAX_READ_BYTES = 2**22
+# Leaves 1,024 bytes of PATH_MAX for the directory of a chain's last file.
+MAX_RELATIVE_PATH_BYTES = 3072
 
 
 class BackupError(Exception):
@@ -44,6 +48,18 @@ def open_image(path: str, bitmap: str | None = None) -> nbd.NBD:
     options = ["--read-only", "--bitmap", bitmap] if bitmap else []
     handle.connect_systemd_socket_activation(["qemu-nbd", "-f", "qcow2", *options, path])
     return handle
+
+
+def set_unique_tag(uri: str) -> str:
+    """Returns `uri` with a random tag instead of its export name's tag, if any.
+
+    The gateway expects an interrupted backup to reconnect. It therefore refuses a later snapshot
+    of that name to every client that it cannot tell from that backup.
+    """
+    parts = urllib.parse.urlsplit(uri)
+    path = urllib.parse.quote(urllib.parse.unquote(parts.path).partition("+")[0], safe="/@")
+    query = f"?{parts.query}" if parts.query else ""
+    return f"{parts.scheme}://{parts.netloc}{path or '/'}+backup-{uuid.uuid4().hex}{query}"
 
 
 def open_snapshot(source: nbd.NBD, uri: str, earlier: str | None) -> tuple[str, str | None]:
@@ -121,9 +137,25 @@ def is_unmodified_backup(path: str, snapshot_id: str) -> bool:
     return not is_modified
 
 
+def choose_backing_path(backing_file: str, path: str) -> str:
+    """Returns the name that `path` stores for `backing_file`, which is relative if possible.
+
+    QEMU concatenates the directories of consecutive relative names without normalizing them.
+    """
+    absolute_path = os.path.realpath(backing_file)
+    relative_path = os.path.join(".", os.path.relpath(absolute_path, os.path.dirname(path)))
+    joined_path = relative_path
+    for image in read_chain(absolute_path):
+        if len(os.fsencode(joined_path)) > MAX_RELATIVE_PATH_BYTES:
+            return absolute_path
+        joined_path = os.path.join(os.path.dirname(joined_path), image.get("backing-filename", ""))
+        if os.path.isabs(joined_path):
+            break
+    return relative_path
+
+
 def write_changes(source: nbd.NBD, backing_file: str, path: str) -> None:
-    backing_path = os.path.join(
-        ".", os.path.relpath(os.path.realpath(backing_file), os.path.dirname(path)))
+    backing_path = choose_backing_path(backing_file, path)
     run_qemu_img("create", "-f", "qcow2", "-F", "qcow2", "-b", backing_path, path,
                  str(source.get_size()))
     target = open_image(path)
@@ -174,6 +206,14 @@ def write_backup(uri: str, earlier: str | None, backing_file: str, path: str) ->
         with contextlib.suppress(nbd.Error):
             source.shutdown()
     add_label(path, label)
+
+
+def check_temporary_files(output_file: str, backing_file: str) -> None:
+    """Fails if lock_output or create_output would delete a file of the chain."""
+    for path in filter(os.path.exists, (output_file + ".lock", output_file + ".partial")):
+        if any(os.path.samefile(path, image["filename"])
+               for image in read_chain(os.path.realpath(backing_file))):
+            raise BackupError(f"{path} belongs to the backing chain; choose another output_file")
 
 
 @contextlib.contextmanager
@@ -233,12 +273,15 @@ def main() -> None:
         parser.error(f"the earlier snapshot '{arguments.earlier}' needs a backing_file")
 
     try:
+        uri = set_unique_tag(arguments.uri)
+        if arguments.backing_file is not None:
+            check_temporary_files(arguments.output_file, arguments.backing_file)
         with lock_output(arguments.output_file):
             if os.path.lexists(arguments.output_file):
                 parser.error(f"{arguments.output_file} already exists")
             with create_output(arguments.output_file) as partial_file:
-                write_backup(arguments.uri, arguments.earlier, arguments.backing_file, partial_file)
-    except (BackupError, nbd.Error, subprocess.CalledProcessError, OSError) as error:
+                write_backup(uri, arguments.earlier, arguments.backing_file, partial_file)
+    except (BackupError, nbd.Error, subprocess.CalledProcessError, OSError, ValueError) as error:
         sys.exit(f"{parser.prog}: {error}")
 
 

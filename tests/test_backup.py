@@ -3,14 +3,17 @@
 import json
 import os
 import re
+import signal
 import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import nbd
 import pytest
 
 import raw_nbd
+from gateways import Gateway
 from harness import MIB, wait_until
 from nbd_tools import run_tool
 from test_monitoring import fetch_text
@@ -33,6 +36,7 @@ class Backups:
                            '  while [ -e paused ]; do sleep 0.05; done\n'
                            'fi\nexec /usr/bin/qemu-img "$@"\n')
         wrapper.chmod(0o755)
+        self.environment = {**os.environ, "PATH": f"{directory}:{os.environ['PATH']}"}
 
     def take_snapshot(self, export, offset):
         self.cluster.write_volume(export.split("@")[0], os.urandom(MIB), offset)
@@ -42,8 +46,7 @@ class Backups:
         (self.directory / "commands").write_text("")
         return subprocess.run(
             ["/usr/bin/python3", SCRIPT, self.cluster.get_uri(export), *arguments],
-            cwd=self.directory, capture_output=True, text=True,
-            env={**os.environ, "PATH": f"{self.directory}:{os.environ['PATH']}"})
+            cwd=self.directory, capture_output=True, text=True, env=self.environment)
 
     def assert_written(self, export, *arguments, is_compared=False):
         result = self.run_script(export, *arguments)
@@ -193,3 +196,48 @@ def test_backup_fails_if_its_disk_reports_an_error_at_writeback(backups):
          backups.cluster.get_uri("disk@full")],
         cwd=backups.directory, capture_output=True, text=True, check=True)
     assert result.stdout == "failed\n" and "No space left on device" in result.stderr
+
+
+@pytest.mark.parametrize("suffix", [".partial", ".lock"])
+def test_keeps_a_file_of_the_chain_that_has_the_name_of_a_temporary_file(backups, suffix):
+    name = "output" + suffix
+    backups.assert_written("disk@monday", name)
+    backups.assert_written("disk@tuesday", "monday", name, "tuesday")
+    for earlier, backing_file in (("monday", name), ("tuesday", "tuesday")):
+        result = backups.run_script("disk@wednesday", earlier, backing_file, "output")
+        assert result.returncode == 1 and "belongs to the backing chain" in result.stderr
+    backups.assert_written("disk@wednesday", "tuesday", "tuesday", "wednesday")
+
+
+def test_chain_grows_although_its_relative_paths_exceed_path_max(backups):
+    previous = []
+    for index in range(8):
+        path = Path(*[str(index) * 220] * 3, "backup")
+        (backups.directory / path).parent.mkdir(parents=True)
+        backups.take_snapshot(f"disk@day{index}", index * MIB)
+        backups.assert_written(f"disk@day{index}", *previous, path)
+        previous = [f"day{index}", path]
+
+
+@pytest.mark.parametrize("export", ["disk@monday", "disk@monday+backup"])
+def test_interrupted_backup_does_not_block_a_later_snapshot_with_its_name(backups, export):
+    cluster, output_file = backups.cluster, backups.directory / "monday"
+    # With this policy, an untagged client is anonymous, as one on another host is.
+    with Gateway(cluster, multi_connection="never") as gateway:
+        # A reader with the same export name leaves without NBD_CMD_DISC, and may reconnect.
+        nbd.NBD().connect_uri(gateway.get_uri(export))
+        command = ["/usr/bin/python3", SCRIPT, gateway.get_uri(export), output_file]
+        (backups.directory / "pause-convert").touch()
+        with subprocess.Popen(command, cwd=backups.directory, env=backups.environment,
+                              start_new_session=True) as interrupted:
+            try:
+                wait_until((backups.directory / "paused").exists, "the snapshot is open")
+            finally:
+                os.killpg(interrupted.pid, signal.SIGKILL)
+        cluster.run("snapshot", "delete", "disk@monday")
+        backups.take_snapshot("disk@monday", 0)
+
+        run_tool(*command)
+        run_tool("qemu-img", "compare", "-F", "raw", output_file, cluster.get_uri("disk@monday"))
+        with raw_nbd.RawClient(gateway.address) as reconnecting_reader:
+            assert not reconnecting_reader.open_export(export)
