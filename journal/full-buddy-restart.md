@@ -20,7 +20,8 @@ If both members restart, the shorter log may be that of an old disk, so the long
 reserve is one segment in a small store, and the volume waited for space. A server's store now keeps 4.5 MiB per copy allocated
 for tails, up to 64 MiB. Its file is that much larger, and its file system full that much earlier. No write waits for the allocation.
 
-The cap leaves a wait if the tails of one store exceed 64 MiB plus half of the cleaner's reserve. Without it, a store with 10,000 copies would hold 44 GiB for
+The cap leaves a wait if the tails of one store exceed 64 MiB plus half of the cleaner's reserve
+(`RestartedPairStoresTheTailsOfManyVolumes`, an expected failure). Without it, a store with 10,000 copies would hold 44 GiB for
 this case. Rejected without building:
 
 - Dropping the tail sooner than after 1 s only narrows the interval, and lets a briefly full disk end an epoch.

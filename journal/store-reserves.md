@@ -48,7 +48,8 @@ Each has an expected failure. The first two end once the file system gets some f
 
 - Client records that grow after the file system has filled can still use up the reserves
   (`ClientRecordsOfManyVolumesLeaveSpaceForDeletion`). Reserving their maximum would take about 100 KiB per copy. The
-  alternative is to refuse attaches on a full disk, which would also stop its reads. Neither was built.
+  alternative is to refuse attaches on a full disk, which would also stop its reads. Neither was built. With a server's
+  [reserve for tails](full-buddy-restart.md), the deletion ended the full state in 7 of 15 seeds, so that is no fix.
 - A store that an early release filled has no reserves (`DeletionFreesSpaceInAStoreWithoutReserves`). It has no free block for
   the deletion's record or its checkpoint, and overwriting a used one would not survive a crash.
 - Repeated crashes during one checkpoint bring the log to its limit. Writes then wait for that checkpoint, 24 device

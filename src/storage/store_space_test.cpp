@@ -118,6 +118,26 @@ TEST_P(FullFileSystemTest, DeletionFreesSpace) {
   expect_space_is_freed();
 }
 
+TEST_P(FullFileSystemTest, ReservedTailsLeaveSpaceForDeletion) {
+  options.max_tail_reserve_bytes = 64 * kMiB;
+  restart_with_probability(1);
+  fill_file_system();
+  restart_with_probability(1);
+  for (const VolumeId volume : {kGuest, kSpare}) {
+    ASSERT_TRUE(
+        world.run_until([this] { return store->can_use_reserve(kMaxTailBytes); }, kTimeout));
+    const Sequence sequence = store->find_copy(volume)->get_last_sequence();
+    PreparedLog log{Epoch{2}, sequence, sequence};
+    for (uint64_t block = 0; block < kMaxTailBytes / kBlockBytes; block += 64)
+      log.tail.push_back(make_write(sequence + 1 + log.tail.size(), end_block_ + block, 64));
+    store->accept_prepare(volume, std::move(log));
+    ASSERT_TRUE(try_wait_until_durable());
+    store->advance_watermark(volume, store->find_copy(volume)->get_last_sequence());
+  }
+  store->release_copy(kSpare, Epoch{3});
+  expect_space_is_freed();
+}
+
 TEST_P(FullFileSystemTest, TrimsLeaveSpaceForDeletion) {
   fill_file_system();
   // Each round frees nothing and adds a tombstone run.

@@ -1,0 +1,14 @@
+# A read waits behind writes that fail for lack of space
+
+**Found by** the model that fixed [the restart of a full buddy](full-buddy-restart.md). Its end-to-end test still timed out, although
+the pair had a new configuration after 0.2 s.
+
+**Symptom.** A guest has many writes queued for a volume with a full member. A later read of another block waits until they have all
+failed, about 3 s per MiB.
+
+**Cause.** The primary holds each write for 3 s. Its attempt fills the client's window for 1 s, and the oldest ready request, the next
+write, then takes the window again.
+
+**Open.** No fix was built. The client should send other requests first from a write's `ENOSPC` until a write succeeds.
+
+**Tests.** `FullBuddyLoadTest.ReadOvertakesWritesThatFailForSpace` and `test_volume_with_a_full_buddy_serves_after_a_restart`.
