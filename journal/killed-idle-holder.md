@@ -9,6 +9,9 @@ gateway's claim on a check from before the kill.
 first may have been in flight. Until then, and for at most 3 s, the request waits. A pidfd was not built, because it would only
 shorten the interval.
 
+A reader's reconnect at the holder's gateway still withdrew the report until the next check, which also refused a moved tag in a
+random test. That request now keeps `kNoWriterFlag`.
+
 **Cost.** While a volume has an idle holder, a handshake on another gateway waits for two checks, about 1 s.
 
 **Test.** `test_killed_idle_holder_keeps_no_client_of_another_gateway_out`, which fails on de6a1c4.

@@ -16,7 +16,7 @@ from gateways import Gateway
 from harness import SECTOR, connect_uri, is_stopped, wait_until
 from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
-from promises.private_network import apply_rules, run_nft, run_tool
+from promises.private_network import ROUTER_ADDRESS, apply_rules, run_nft, run_tool
 from proxies import list_children, start_proxy
 
 
@@ -107,6 +107,42 @@ def test_only_guest_writes_although_its_predecessors_disconnect_is_delayed(creat
         select.select([successor.socket], [], [], 10)
         os.kill(relay_pid, signal.SIGCONT)
         error_number = successor.receive_error_number()
+    assert error_number in (0, errno.EPERM)
+    with check_known_bug():
+        assert error_number == 0
+
+
+@known_bug("the delayed write looks like that of another client, which has recovered",
+           is_intermittent=True)
+@in_private_namespaces
+def test_anonymous_guest_writes_although_its_abandoned_write_is_delayed(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    run_tool("ip", "address", "add", ROUTER_ADDRESS, "dev", "lo")
+    with Gateway(start_cluster(create_cluster), "tcp") as gateway:
+        def connect_as_remote_client():
+            handle = nbd.NBD()
+            handle.set_export_name("disk")
+            stream = socket.create_connection(gateway.address, source_address=(ROUTER_ADDRESS, 0))
+            handle.connect_socket(stream.detach())
+            return handle
+
+        port = gateway.address[1]
+        abandoned = connect_as_remote_client()
+        abandoned.pwrite(SECTOR, 0)
+        with socket.socket(fileno=os.dup(abandoned.aio_get_fd())) as connection:
+            with apply_rules(f"tcp sport {connection.getsockname()[1]} tcp dport {port} drop;"):
+                abandoned.aio_pwrite(SECTOR, 0)
+                connection.shutdown(socket.SHUT_WR)
+                reconnected = connect_as_remote_client()
+                assert not reconnected.is_read_only()
+            connection.settimeout(60)
+            with contextlib.suppress(ConnectionResetError):
+                connection.recv(1)
+        error_number = 0
+        try:
+            reconnected.pwrite(SECTOR, 0)
+        except nbd.Error as error:
+            error_number = error.errnum
     assert error_number in (0, errno.EPERM)
     with check_known_bug():
         assert error_number == 0

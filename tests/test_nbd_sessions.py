@@ -289,13 +289,19 @@ def test_idle_holder_continues_through_a_second_gateway(cluster, export_name, tr
             assert guest.write(0x13)
 
 
-def test_killed_idle_holder_keeps_no_client_of_another_gateway_out(cluster):
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_killed_idle_holder_keeps_no_client_of_another_gateway_out(cluster, has_reader):
     with Gateway(cluster) as gateway:
         for size in ("128M", "192M", "256M"):
             with start_qemu(gateway) as guest:
                 assert guest.write(0x11)
                 cluster.run("volume", "resize", "disk", "--size", size, "--reconnect")
                 assert not is_writable(cluster)
+                if has_reader:
+                    # The second connection continues a session, so the gateway asks the primary.
+                    uri = gateway.get_uri("disk")
+                    with connect_uri(uri), connect_uri(uri) as reader:
+                        assert reader.is_read_only()
             assert is_writable(cluster)
 
 

@@ -141,8 +141,10 @@ void ExportOpener::advance_opening(Opening opening) {
   const VolumeInfo info = opening->target->data->get_info();
   const SessionList candidates = matcher.list_candidates(sessions);
   if (!candidates.empty() && !opening->is_owner_current) {
+    const bool has_no_writer = std::ranges::any_of(sessions, &Session::is_idle_holder) &&
+                               !has_writable_connection(sessions, info);
     return volume->inspect_attachment(
-        /*is_idle=*/false, /*has_no_writer=*/false,
+        /*is_idle=*/false, has_no_writer,
         make_step_callback<AttachmentStatus>(
             opening, [opening](const auto&) { opening->is_owner_current = true; }));
   }

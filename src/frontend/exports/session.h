@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "frontend/exports/export_table.h"
@@ -64,5 +65,11 @@ struct Session {
 };
 
 using SessionList = std::vector<std::shared_ptr<Session>>;
+
+inline bool has_writable_connection(const SessionList& sessions, const VolumeInfo& info) {
+  return std::ranges::any_of(sessions, [&](const auto& session) {
+    return !session->sockets.empty() && session->may_write(info);
+  });
+}
 
 }  // namespace buddy

@@ -220,9 +220,7 @@ void SessionTable::refresh_sessions(const SessionList& sessions) {
     if (!is_retained) return;
     SessionList connected = list_sessions(name);
     std::erase_if(connected, [](const auto& other) { return other->sockets.empty(); });
-    const bool has_no_writer = std::ranges::none_of(connected, [&](const auto& other) {
-      return other->may_write((*target)->data->get_info());
-    });
+    const bool has_no_writer = !has_writable_connection(connected, (*target)->data->get_info());
     (*target)->volume->inspect_attachment(connected.empty(), has_no_writer, check_claims);
   };
   if (const auto target = sessions.front()->retained_export) return inspect(target);
