@@ -1,15 +1,18 @@
 """`status` tells whether the control plane survives the loss of one more etcd member."""
 
+import re
 import shutil
 import socket
 
 import pytest
 
 from control_plane import confirm_restore
-from etcd_members import (MEMBERS, call_member, connect_member, get_data_directory,
-                          get_etcd_command, get_finding_messages, get_member_status,
-                          run_without_launcher, try_call, wait_for_control_leader)
+from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, call_member, connect_member,
+                          get_data_directory, get_etcd_command, get_finding_messages,
+                          get_member_status, run_without_launcher, try_call,
+                          wait_for_control_leader)
 from harness import SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 
 
 def test_status_reports_a_vote_that_is_not_configured(create_cluster):
@@ -47,6 +50,23 @@ def test_status_waits_for_the_etcd_member_of_a_zone_that_is_down(create_cluster)
     wait_until(lambda: all(name in get_finding_messages(cluster) for name in names),
                "both are reported")
     assert "etcd-2" in cluster.run("status", "--wait", "1s", check=False).stderr
+
+
+@known_bug("a standby that hears no server reports itself as up")
+def test_status_reports_controllers_that_no_server_knows(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    servers = cluster.get_processes("server")
+    cluster.kill(*servers, "controller-3")
+    for name in servers:
+        path = cluster.directory / f"config/server/{name}.toml"
+        text, count = re.subn(r'(?m)^(controllers = .*), "[^"]*"\]', r"\1]", path.read_text())
+        assert count == 1
+        path.write_text(text)
+    cluster.start(*servers, "controller-3")
+    wait_until(lambda: "controllers are down" not in get_finding_messages(cluster), "it is heard")
+    with check_known_bug():
+        wait_until(lambda: "cannot lead: controller-3 (it hears" in get_finding_messages(cluster),
+                   "status names the controller", timeout_seconds=15)
 
 
 def list_voters(cluster, name):
@@ -89,6 +109,22 @@ def test_sole_survivor_start_can_be_repeated_after_a_failed_join(create_cluster)
     cluster = create_cluster("--servers", 3)
     fail_first_join_of_sole_survivor(cluster)
     cluster.kill("etcd-3")
+    cluster.start("etcd-3", "--flag", "sole-survivor")
+    cluster.start("etcd-1", "etcd-2")
+    wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")
+
+
+def test_members_join_a_sole_survivor_at_a_new_address(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.kill(*CONTROLLERS)
+    # A move leaves the same: a stored peer address on which no peer listens.
+    process = cluster.get_processes()["etcd-3"]
+    call_member(cluster, "etcd-3", "cluster/member/update",
+                ID=get_member_status(cluster, "etcd-3")["header"]["member_id"],
+                peerURLs=[f"https://{process['host']}:{process['first_port'] + 2}"])
+    append_raft_entries(cluster, "etcd-3", 2)  # etcd can apply an entry before it has stored it.
+    cluster.kill("etcd-3")
+    cluster.destroy("etcd-1", "etcd-2")
     cluster.start("etcd-3", "--flag", "sole-survivor")
     cluster.start("etcd-1", "etcd-2")
     wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")

@@ -268,9 +268,13 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   if (!self) return self.error();
   const Result<EtcdProgram> program = inspect_etcd_program(options.etcd_program);
   if (!program) return program.error();
-  // At every start, because a member can also restart from a learner's disk.
-  const auto promote_member = [&] {
-    if (auto peers = MemberPeers::create(options, *self)) peers->promote_until_voter();
+  const auto update_membership = [&] {
+    Result<MemberPeers> peers = MemberPeers::create(options, *self);
+    if (!peers) return;
+    // --force-new-cluster keeps the peer address that the disk had before a move.
+    if (options.is_sole_survivor) return peers->publish_peer_address();
+    // At every other start, because a member can also restart from a learner's disk.
+    peers->promote_until_voter();
   };
   ReceivedDatabaseVerifier verifier(options, *self);
   const auto verify_databases = [&] {
@@ -283,7 +287,7 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
     flush_daemon_log();
     _exit(EXIT_FAILURE);  // The kernel then kills etcd.
   };
-  const Result<> hook = install_rename_hook(verify_databases, promote_member);
+  const Result<> hook = install_rename_hook(verify_databases, update_membership);
   if (!hook) return hook.error();
   Result<std::vector<std::string>> arguments =
       MemberLauncher(options, *program, *self).prepare_start();

@@ -211,6 +211,21 @@ void MemberPeers::promote_until_voter() {
   }
 }
 
+void MemberPeers::publish_peer_address() {
+  const auto client = HttpsClient::create(tls_, {self_.client_address});
+  for (; client; std::this_thread::sleep_for(kListingPollInterval)) {
+    const Result<MemberStatus> status = fetch_member_status(**client, kMembershipTiming);
+    if (!status) continue;
+    const auto members = call_membership(**client, "list", Json::object(), kMembershipTiming);
+    if (!members) continue;
+    const auto self = std::ranges::find(*members, status->identifier, &ListedMember::identifier);
+    if (self == members->end() || has_own_address(*self)) return;
+    const Json request = {{"ID", std::to_string(self->identifier)},
+                          {"peerURLs", Json::array({make_member_url(self_.peer_address)})}};
+    if (call_membership(**client, "update", request, kMembershipTiming)) return;
+  }
+}
+
 Result<HttpsResponse> MemberPeers::send_probe(Peer& peer, const std::string& target) {
   const auto start_time = std::chrono::steady_clock::now();
   Result<HttpsResponse> response = peer.client->send_request({.target = target,

@@ -39,6 +39,8 @@ class MemberPeers {
   Result<std::vector<EtcdMember>> add_new_identity();
   // Call it after etcd has started. Returns once this member is a voter.
   void promote_until_voter();
+  // Call it after etcd has started. Returns once etcd lists this member's configured peer address.
+  void publish_peer_address();
 
  private:
   static constexpr Duration kMinProbeTimeout = 500ms;

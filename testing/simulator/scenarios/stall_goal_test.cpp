@@ -65,9 +65,11 @@ TEST_F(StallGoalTest, FailoverFinishesWhileEachNewLeaderIsDescheduled) {
   const auto is_written = [&] {
     return get_client().get_attachments().at(volume).submission_times.empty();
   };
+  uint64_t paused_term = 0;
   while (cluster->get_verdict() && !is_written() && get_stall() < 2 * kStallBound) {
     SimulatedController* leader = cluster->find_leader();
-    if (leader != nullptr && !leader->get_host().is_paused()) {
+    if (leader != nullptr && cluster->get_log().get_state().head.term > paused_term) {
+      paused_term = cluster->get_log().get_state().head.term;
       leader->get_host().pause();
       cluster->get_world().schedule(1s, [leader] { leader->get_host().resume(); });
     }
