@@ -48,3 +48,26 @@ change behavior.
 The script ran all tests for each bug, so the detecting test of each is now recorded. Four bugs got a directed test.
 One of them, `stalled_client_asks_for_no_handover`, had begun to pass its test when clients started to report backlogs
 with the same request.
+
+## Stalls of over 5 s directly after a takeover
+
+The model that changed the store's recovery found that `FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers` passed only in its
+own phases. Its change had merely moved them. Traces of the standbys' reads showed three losses of time:
+
+- A server counted as overdue only until it became absent, at 0.7 s. A standby whose slow reads missed that interval used the idle
+  timeout, until a partner's report went unanswered. An absent server now counts for 2 s more.
+- After its timeout, a standby read the log once more. The takeover's compare-and-swap checks the same, so on a slow log it
+  replaces that read.
+- A controller that had lost a race read back its append, stepped down, and read the same page again. It now applies the first.
+
+| build | runs over 5 s | mean, s | longest, s |
+| --- | --- | --- | --- |
+| Before | 5 of 2,000 | 4.63 | 5.11 |
+| Only the second change, which was the first guess | 3 of 2,000 | 4.60 | 5.17 |
+| All three | 0 of 4,000 | 4.03 | 4.96 |
+
+The first change at first compared the standby's number of disks with the leader's. A server that a standby had never heard then
+shortened its timeouts, and `KillOfRecentlySlowLeaderStallsAReconfigurationBriefly` failed.
+
+**Cost:** for 2 s longer after the loss of a tenth of the servers, a leader that pauses for 175 ms is replaced.
+**Test:** also `FailureOfPrimaryAndLeaderFitsInTheWorstPhasesAfterATakeover`. The margin is only 45 ms.

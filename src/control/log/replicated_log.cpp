@@ -84,10 +84,17 @@ void ReplicatedLog::take_snapshot(std::function<void(const std::string&)> callba
 }
 
 void ReplicatedLog::handle_timer() {
+  const MonotonicTime now = runtime_.get_time();
+  // Only a read tells a later term from a rollback of the log.
+  const bool may_skip_read = std::exchange(may_skip_read_, false) &&
+                             min_read_term_ == cluster_followed_term_ && contains_seen_position();
   if (append_) {
     read_back_append();
   } else if (is_leader_) {
     begin_append(queue_.take_record(), get_state().term);
+  } else if (may_skip_read && takeover_policy_.is_leader_silent(now, summarize_heartbeats()) &&
+             should_take_over(now)) {
+    take_over(/*is_truncated=*/false);
   } else {
     read_records();
   }
@@ -160,6 +167,7 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
   if (page.head.is_truncated || should_take_over(start_time)) {
     return take_over(page.head.is_truncated);
   }
+  may_skip_read_ = runtime_.get_time() - start_time > kSlowLogLatency;
   timer_->start(takeover_policy_.get_poll_interval(runtime_.get_time()));
 }
 
@@ -222,12 +230,15 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
   return has_no_other_leader ||
-         takeover_policy_.should_take_over(
-             read_start_time, {.leader_disk_count = leader_disk_count_,
-                               .own_disk_count = handlers_.get_reachable_disk_count(),
-                               .is_leader_needed = handlers_.is_leader_needed(),
-                               .has_silent_zone = handlers_.has_silent_zone(),
-                               .has_unanswered_report = handlers_.has_unanswered_report()});
+         takeover_policy_.should_take_over(read_start_time, summarize_heartbeats());
+}
+
+HeartbeatSummary ReplicatedLog::summarize_heartbeats() const {
+  return {.leader_disk_count = leader_disk_count_,
+          .own_disk_count = handlers_.get_reachable_disk_count(),
+          .is_leader_needed = handlers_.is_leader_needed(),
+          .has_silent_zone = handlers_.has_silent_zone(),
+          .has_unanswered_report = handlers_.has_unanswered_report()};
 }
 
 bool ReplicatedLog::contains_seen_position() const {
@@ -311,14 +322,20 @@ void ReplicatedLog::send_append() {
 
 void ReplicatedLog::read_back_append() {
   if (runtime_.get_time() - success_time_ > kAppendTimeout) return step_down("appends time out");
-  log_->read(append_->expected.last_index + 1, bind_callback<LogPage>([this](const auto& page) {
+  min_read_term_ = cluster_followed_term_;
+  log_->read(append_->expected.last_index + 1,
+             bind_callback<LogPage>([this, start_time = runtime_.get_time()](const auto& page) {
                if (!page) return timer_->start(kRetryInterval);
                if (page->head == append_->expected) return send_append();
                const bool is_stored = page->head.term == append_->queued.record.term() &&
                                       page->records.size() == 1 &&
                                       page->records[0] == append_->bytes;
                if (is_stored) return finish_append();
+               CHECK_EQ(append_->expected.last_index, get_state().log_index);
                step_down("the log has another head");
+               // This is the page that a standby would read first.
+               timer_->stop();
+               handle_page(*page, start_time);
              }));
 }
 

@@ -91,6 +91,7 @@ class ReplicatedLog {
   void replace_state(StateMachine machine);
   Result<> apply_record(const proto::LogRecord& record);
   bool should_take_over(MonotonicTime read_start_time);
+  HeartbeatSummary summarize_heartbeats() const;
   bool contains_seen_position() const;
   // Whether the lost history has used the terms in which an unconfirmed restore continues.
   bool is_restored_term_too_low() const;
@@ -121,6 +122,9 @@ class ReplicatedLog {
   bool is_leader_ = false;
   bool is_rolled_back_ = false;
   bool should_discard_cluster_ = false;
+  // The last read was slow, and reached the head. A takeover then replaces the next read, because
+  // its append fails if that read would find a record.
+  bool may_skip_read_ = false;
   uint64_t highest_followed_term_ = 0;
   // The same for the disks of this cluster only, now and when the last read began.
   uint64_t cluster_followed_term_ = 0;

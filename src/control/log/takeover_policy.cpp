@@ -78,20 +78,29 @@ void TakeoverPolicy::restart_timeout(MonotonicTime now) {
   isolation_start_time_.reset();
 }
 
-bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
-                                      const HeartbeatSummary& heartbeats) {
-  is_report_takeover_ = false;
-  // A log that delays reads also delays the leader's append, so a slow read counts as a fast one.
-  const Duration interval = std::max(read_start_time - std::max(read_time_, append_time_), 0ns);
-  log_silence_ += interval <= kMaxReadInterval ? interval : kLogPollInterval;
-  read_time_ = std::max(read_time_, read_start_time);
+// A log that delays reads also delays the leader's append, so a slow read counts as a fast one.
+Duration TakeoverPolicy::compute_log_silence(MonotonicTime time) const {
+  const Duration interval = std::max(time - std::max(read_time_, append_time_), 0ns);
+  return log_silence_ + (interval <= kMaxReadInterval ? interval : kLogPollInterval);
+}
+
+bool TakeoverPolicy::is_leader_silent(MonotonicTime time,
+                                      const HeartbeatSummary& heartbeats) const {
   const bool is_needed = heartbeats.is_leader_needed;
   const Duration silence_timeout =
       heartbeats.has_silent_zone ? kMinSilenceTimeout : heartbeat_estimator_.get_timeout();
-  if (log_silence_ >= get_timeout(kMaxRecordInterval, is_needed) ||
-      (heartbeat_time_ && get_silence() >= get_timeout(silence_timeout, is_needed))) {
-    return true;
-  }
+  const Duration silence = std::max(read_time_, time) - progress_time_;
+  return compute_log_silence(time) >= get_timeout(kMaxRecordInterval, is_needed) ||
+         (heartbeat_time_ && silence >= get_timeout(silence_timeout, is_needed));
+}
+
+bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
+                                      const HeartbeatSummary& heartbeats) {
+  is_report_takeover_ = false;
+  const bool is_silent = is_leader_silent(read_start_time, heartbeats);
+  log_silence_ = compute_log_silence(read_start_time);
+  read_time_ = std::max(read_time_, read_start_time);
+  if (is_silent) return true;
 
   const bool is_leader_isolated =
       uint64_t{heartbeats.own_disk_count} * 4 > uint64_t{heartbeats.leader_disk_count} * 5;
@@ -103,7 +112,8 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
     return false;
   }
   if (!isolation_start_time_) isolation_start_time_ = read_time_;
-  if (read_time_ - *isolation_start_time_ < get_timeout(kIdleTimeout, is_needed)) return false;
+  if (read_time_ - *isolation_start_time_ < get_timeout(kIdleTimeout, heartbeats.is_leader_needed))
+    return false;
   is_report_takeover_ = !is_leader_isolated;
   return true;
 }

@@ -57,12 +57,15 @@ class TakeoverPolicy {
 
   // A read that began at `read_start_time` has reached the head of the log.
   bool should_take_over(MonotonicTime read_start_time, const HeartbeatSummary& heartbeats);
+  // Whether the leader has timed out at `time`, provided that the log has no further record.
+  bool is_leader_silent(MonotonicTime time, const HeartbeatSummary& heartbeats) const;
   // Until the next read.
   Duration get_poll_interval(MonotonicTime now) const;
   // The time without a heartbeat or a record, as of the last call of should_take_over.
   Duration get_silence() const { return read_time_ - progress_time_; }
 
  private:
+  Duration compute_log_silence(MonotonicTime time) const;
   Duration get_timeout(Duration urgent_timeout, bool is_leader_needed) const;
 
   // The leader is known to have been alive after this time.

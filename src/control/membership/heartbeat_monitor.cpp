@@ -123,7 +123,13 @@ bool HeartbeatMonitor::is_leader_needed() const {
   const MonotonicTime now = get_observed_time();
   size_t overdue_count = 0;
   for (const Entry& entry : entries_) {
-    if (!entry.status.is_reachable) continue;
+    const DiskStatus& status = entry.status;
+    if (!status.is_reachable) {
+      // Its partners may not have detected the fault yet.
+      if (!status.loss_times.empty() && now < status.loss_times.back() + kMaxDetectionTime)
+        ++overdue_count;
+      continue;
+    }
     if (entry.lacks_leader) return true;
     if (now >= get_overdue_time(entry)) ++overdue_count;
   }

@@ -53,7 +53,7 @@ class HeartbeatMonitor {
   const DiskStatus& get_status(const Disk& disk) const { return entries_[disk.index].status; }
   uint32_t get_reachable_count() const { return reachable_count_; }
   // Whether a server waits for the leader, or soon will because a tenth of the heartbeats are
-  // overdue.
+  // overdue or have just timed out.
   bool is_leader_needed() const;
   // Whether a disk waits for the leader's answer to a report. One that has just returned does not
   // count, because it reconnects to the controllers in any order.
