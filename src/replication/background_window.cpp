@@ -85,6 +85,22 @@ void BackgroundWindow::record_round_trip(Duration round_trip) {
   floor_share_ = std::clamp(floor_share_, kMinFloorShare, 1.0);
 }
 
+// A constant delay at the minimum rate is a longer path or another sender's queue. Only the queue
+// grows when this stream sends more.
+void BackgroundWindow::detect_longer_path(Duration allowed_delay) {
+  const bool is_queued = latest_delay_ > rerouted_delay_ + allowed_delay + 2 * kFloorQueueDelay;
+  rerouted_delay_ = is_queued ? 0s : std::min(rerouted_delay_, latest_delay_);
+  const bool is_steady = window_bytes_ <= kBlockBytes &&
+                         latest_delay_ > min_delay_ + kMaxQueueDelay &&
+                         std::chrono::abs(latest_delay_ - steady_delay_) <= kFloorQueueDelay / 2;
+  if (!is_steady) {
+    steady_delay_ = latest_delay_;
+    steady_reply_count_ = 0;
+  } else if (++steady_reply_count_ == kMinPathReplyCount) {
+    rerouted_delay_ = latest_delay_;
+  }
+}
+
 void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
                                     const BackgroundLimits& limits) {
   latest_delay_ = std::max<Duration>(delay, 1us);
@@ -92,8 +108,10 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
   if (limits.is_competing) floor_share_ = 1;
   min_rate_ = std::max<double>(floor_share_ * static_cast<double>(limits.min_bytes_per_second),
                                kMinBytesPerSecond);
+  detect_longer_path(limits.allowed_delay);
   // This path may be slower than those that the foreground takes.
-  const Duration path_delay = ++reply_count_ >= kMinPathReplyCount ? min_delay_ : 0s;
+  const Duration path_delay =
+      ++reply_count_ >= kMinPathReplyCount ? std::max(min_delay_, rerouted_delay_) : 0s;
   if (reply_count_ <= kMinPathReplyCount)
     initial_mean_delay_ += latest_delay_ / int64_t{kMinPathReplyCount};
   const Duration base_delay =

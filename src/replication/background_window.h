@@ -51,6 +51,8 @@ class BackgroundWindow {
  private:
   // From the latest request to the next.
   Duration get_send_interval() const;
+  // Sets rerouted_delay_ from latest_delay_.
+  void detect_longer_path(Duration allowed_delay);
 
   double window_bytes_ = 0;
   // Of BackgroundLimits::min_bytes_per_second. Below 1 from a loss until it has recovered.
@@ -63,6 +65,11 @@ class BackgroundWindow {
   Duration latest_delay_{};
   Duration latest_round_trip_{};
   Duration min_delay_ = Duration::max();
+  // The delay of a path that has become much longer than min_delay_, or 0.
+  Duration rerouted_delay_{};
+  // Of the latest replies that had the same long delay at the minimum rate.
+  Duration steady_delay_{};
+  uint64_t steady_reply_count_ = 0;
   // Of the first replies, which arrive while the rate is still low.
   Duration initial_mean_delay_{};
   Duration target_delay_{};

@@ -142,6 +142,18 @@ TEST_F(BackgroundWindowTest, FloorAboveTheCapacityStopsOverflowingAShortQueueAnd
   EXPECT_GT(run_for(1s), 0.95 * 50 * 400'000);
 }
 
+TEST_F(BackgroundWindowTest, FloorAboveTheCapacityKeepsTheQueueOfALongerPathBounded) {
+  limits.min_bytes_per_second = 2'000'000;
+  limits.is_competing = true;
+  run_for(2s);
+  path_delay = 250ms;
+  run_for(5s);
+  link_bytes_per_second = 1e6;
+  run_for(20s);
+  EXPECT_GT(run_for(60s), 4 * BackgroundWindow::kMinBytesPerSecond);
+  EXPECT_LT(queue_delays.get_quantile(0.99), 150ms);
+}
+
 TEST_F(BackgroundWindowTest, KeepsMostOfItsFloorWithRandomLoss) {
   // The jitter makes most replies late, so only the floor sets the rate.
   path_delay = 20ms;

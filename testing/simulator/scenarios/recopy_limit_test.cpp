@@ -123,8 +123,7 @@ TEST_F(RecopyLimitTest, ReplayBehindALongQueueMeetsItsDeadline) {
     get_network().get_link(server.get_host(), old_buddy->get_host()).conditions = {250ms, 250ms};
   }
   ASSERT_TRUE(wait_until_synchronized(20min));
-  check_known_miss((cluster->get_world().get_time() - start_time) / 1s, kOutage / 1s, 15,
-                   "a flow keeps only 16 KiB/s behind a queue of over 200 ms");
+  EXPECT_LE((cluster->get_world().get_time() - start_time) / 1s, kOutage / 1s);
 }
 
 }  // namespace
