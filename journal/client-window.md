@@ -91,6 +91,10 @@ reported as slow, and its volumes moved.
 Operations that overlap now count as one sample. Then 0 of 200 seeds failed. The median of the later stall fell from
 139 to 89 ms, and its maximum to 171 ms.
 
+Later, 1 of 500 seeds again exceeded the 250 ms, with 347 ms. In the trace of such a seed, the store's background I/O kept 100 ms of work
+in the device. Pacing bulk writes at 85% of the store's allowance, which leaves the rest to small ones, gave 0 of 500 and at most 240 ms, with the
+same mean. That is within chance, so it was not kept. The test asserts the limit for its own seeds.
+
 ## Tests
 
 `FairnessTest` asserts the goals, and reports each miss as a skipped test with its cause. That replaces the limits of

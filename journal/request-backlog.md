@@ -60,12 +60,18 @@ Preferring measured links changed nothing before the last rule, because all of t
 The first rule at first also applied to a silent partner. `BurstOnSaturatedNetworkFinishes` then exceeded its limit in 10 of 300 seeds,
 against 5 without the four rules. With that rule limited to a client's complaint, 18 of 900 exceed it, against 16.
 
-## Remaining
+## Silent links of the slow server
 
-Both remaining violations have 9 servers and 15 kB/s. Nothing measures the bandwidth of an idle link.
+With 9 servers and 15 kB/s, 3 of 100 seeds still exceeded the bound, and 1 of 100 after an overload. The guess was that nothing measures the
+bandwidth of an idle link. That is true, but was not the cause. In all four traces the slow server reported one lagging link and two or three
+*silent* ones, and the leader counted silent links only for a stalled pair. So the slow server got the grant, and its prepare cost 2 s.
 
-- In seed 49, the slow server has only one lagging link when it gets the grant. Its prepare then costs 2 s.
-- In seed 54, a planned rejoin of the slow server commits, and a failover must follow it.
+Silent links to servers that the leader hears now always count. Then 0 of 200 seeds exceed the bound in either case, and the longest stall
+is 4.4 s. `LowBandwidthTest` is strict again.
 
-`LowBandwidthTest` runs this fault without the earlier overload. With it, 3 of 60 seeds exceeded the bound before these four rules,
-and it was not measured again.
+## A backlog that no member knew of
+
+The model that wrote a test for the seeded bug `primary_reports_no_backlog` found this one. A client reported its backlog only to the buddy.
+If it could not reach that, and the pair's link carried 80% of its writes, its window kept the primary's own queue below 2 s. After an
+overload the pair then stayed for 30 s, and requests exceeded the bound. Such a client now reports to the primary.
+The test is `ChurnTest.BacklogEndsThePostponementAlthoughTheClientCannotReachTheBuddy`.

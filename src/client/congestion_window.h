@@ -89,7 +89,7 @@ class CongestionWindow {
   MonotonicTime expiry_time_{};
   MonotonicTime decrease_time_ = MonotonicTime::min();
   MonotonicTime congestion_end_time_ = MonotonicTime::min();
-  MonotonicTime loss_time_ = MonotonicTime::min();
+  MonotonicTime burst_resume_time_ = MonotonicTime::min();
   bool is_unanswered_ = false;  // An attempt was overdue or lost after the last sample.
   std::optional<LatePeriod> late_period_;
 };

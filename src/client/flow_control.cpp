@@ -50,7 +50,10 @@ FlowControl::FlowControl(SharedState& shared) : shared_(shared) {
 }
 
 bool FlowControl::check_window(const VolumeRequest& request, MonotonicTime now) {
-  if (overload_window_.compute_free_bytes(bytes_in_flight_, now) == 0) return false;
+  if (overload_window_.compute_free_bytes(bytes_in_flight_ + overdue_write_bytes_, now) == 0 &&
+      bytes_in_flight_ > 0) {
+    return false;
+  }
   if (is_ordinary(request, now)) return true;
   if (is_draining(now)) return bulk_bytes_in_flight_ == 0;
   return bulk_window_.compute_free_bytes(bulk_bytes_in_flight_, now) > 0;
@@ -62,11 +65,13 @@ Duration FlowControl::get_pacing_delay(const VolumeRequest& request, MonotonicTi
 }
 
 uint64_t FlowControl::get_part_bytes(const VolumeRequest& request, MonotonicTime now) {
+  const uint64_t total_bytes = bytes_in_flight_ + overdue_write_bytes_;
+  if (overload_window_.compute_free_bytes(total_bytes, now) == 0) return kBlockBytes;
   // A nearly full window is exceeded, which avoids tiny parts.
   const auto get_limit = [&](CongestionWindow& window, uint64_t used_bytes) {
     return std::max(window.compute_free_bytes(used_bytes, now), window.get_size_bytes() / 2);
   };
-  uint64_t part_bytes = std::min(max_part_bytes_, get_limit(overload_window_, bytes_in_flight_));
+  uint64_t part_bytes = std::min(max_part_bytes_, get_limit(overload_window_, total_bytes));
   if (!is_ordinary(request, now)) {
     if (is_draining(now)) return kBlockBytes;
     const uint64_t window_bytes = bulk_window_.get_size_bytes();
@@ -107,9 +112,15 @@ void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) 
   if (part.charged_bytes == 0 || now <= part.send_time + kOverdueLatency) return;
   remove_attempt(part);
   overload_window_.handle_overdue_attempt();
+  if (part.operation == Operation::kWrite) overdue_write_bytes_ += get_charge_bytes(part);
 }
 
 void FlowControl::finish_attempt(RequestPart& part, const ClientReply& reply) {
+  if (part.charged_bytes != 0) {
+    overdue_write_bytes_ = 0;
+  } else if (part.operation == Operation::kWrite) {
+    overdue_write_bytes_ -= std::min(overdue_write_bytes_, get_charge_bytes(part));
+  }
   remove_attempt(part);
   const MonotonicTime now = shared_.runtime.get_time();
   // A primary that refuses over timely links has waited for a failover, not for a queue.

@@ -76,6 +76,9 @@ class FlowControl {
   MonotonicTime request_start_time_{};  // When the latest first part of a request was sent.
   uint64_t bytes_in_flight_ = 0;
   uint64_t bulk_bytes_in_flight_ = 0;
+  // Of released writes that no later attempt has overtaken. They may be in a network queue, so they
+  // still fill the overload window, except for one block at a time.
+  uint64_t overdue_write_bytes_ = 0;
   uint64_t max_part_bytes_ = kMaxRequestBytes;
 };
 

@@ -54,8 +54,7 @@ void ServerLink::handle_tick() {
   if (channel_ == nullptr) {
     if (runtime_.get_time() >= next_connect_time_) open_channel();
   } else if (monitor_.should_reconnect()) {
-    close_channel({ErrorCode::kTimeout, "the server does not answer"});
-    if (channel_ == nullptr) open_channel();
+    replace_silent_channel();
   } else if (is_send_queue_full()) {
     close_channel({ErrorCode::kTimeout, "the send queue is full of cancelled requests"});
   }
@@ -91,9 +90,20 @@ void ServerLink::open_channel() {
                               .on_closed = [this](const Error& error) { close_channel(error); }});
 }
 
-void ServerLink::close_channel(const Error& error) {
-  const bool had_answer = last_error_.empty();
-  if (had_answer) {
+void ServerLink::replace_silent_channel() {
+  if (!is_ready() || monitor_.should_close() || is_send_queue_full() ||
+      is_bug_seeded("queued_client_channel_is_closed")) {
+    close_channel({ErrorCode::kTimeout, "the server does not answer"});
+    if (channel_ == nullptr) open_channel();
+  } else if (probe_channel_ == nullptr ||
+             runtime_.get_time() >=
+                 probe_channel_->get_last_receive_time() + ChannelMonitor::kReconnectTimeout) {
+    open_probe_channel();
+  }
+}
+
+void ServerLink::discard_channel(const Error& error) {
+  if (last_error_.empty()) {
     log_event(LogLevel::kWarning, "server_link_closed", "address={} reason=\"{}\"", address_,
               error.message);
   }
@@ -103,6 +113,11 @@ void ServerLink::close_channel(const Error& error) {
   unanswered_requests_.clear();
   monitor_.set_waiting(false);
   notify_users();
+}
+
+void ServerLink::close_channel(const Error& error) {
+  const bool had_answer = last_error_.empty();
+  discard_channel(error);
   // After a reset the next connection works, whereas a process that has ended refuses it.
   if (had_answer) return open_channel();
   monitor_.record_refusal();
@@ -158,12 +173,17 @@ void ServerLink::notify_users() {
 void ServerLink::open_probe_channel() {
   probe_channel_ =
       connect_channel(runtime_, address_, options_.credential,
-                      {.on_ready =
-                           [this] {
-                             close_channel({ErrorCode::kTimeout, "only a new connection answers"});
-                           },
+                      {.on_ready = [this, address = address_] { adopt_probe_channel(address); },
+                       .on_frame = [this](Frame& frame) { handle_frame(frame); },
                        .on_closed = [this](const Error& error) { close_channel(error); }});
-  probe_timer_->start(monitor_.get_detection_time() / 3);
+}
+
+void ServerLink::adopt_probe_channel(const std::string& address) {
+  std::unique_ptr<Channel> channel = std::move(probe_channel_);
+  discard_channel({ErrorCode::kTimeout, "only a new connection answers"});
+  channel_ = std::move(channel);
+  channel_address_ = address;
+  handle_ready();
 }
 
 void ServerLink::handle_probe_timeout() {
@@ -190,6 +210,7 @@ void ServerLink::handle_health_change() {
   const MonotonicTime wait_start_time = runtime_.get_time() - monitor_.get_detection_time();
   if (is_unreachable() && is_ready() && wait_start_time >= get_last_receive_time() + kMinIdleTime) {
     open_probe_channel();
+    probe_timer_->start(monitor_.get_detection_time() / 3);
   }
   for (const auto& [volume, user] : users_) user->handle_health_change();
 }

@@ -17,7 +17,7 @@ namespace buddy {
 //
 // An idle channel is rarely pinged, so a fault that its next request finds may be old. The link
 // then tries a second connection at once. If that works, only the channel is broken and is
-// reopened. If not even the server's kernel answers, the path is cut.
+// replaced. If not even the server's kernel answers, the path is cut.
 class ServerLink final : private ChannelMonitor::Owner {
  public:
   class User {
@@ -54,6 +54,10 @@ class ServerLink final : private ChannelMonitor::Owner {
   bool is_ready() const { return channel_ != nullptr && channel_->is_ready(); }
   Health get_health() const { return monitor_.get_health(); }
   Duration get_round_trip() const { return monitor_.get_round_trip(); }
+  // Whether a queue that this path shares with `other` may explain its delay.
+  bool is_queue_shared(const ServerLink& other) const {
+    return other.monitor_.was_recently_late() && monitor_.is_delay_similar(other.monitor_);
+  }
   MonotonicTime get_health_change_time() const { return monitor_.get_change_time(); }
   bool is_unreachable() const { return get_health() == Health::kUnreachable; }
   // It is unreachable, and a second connection has confirmed that.
@@ -74,11 +78,14 @@ class ServerLink final : private ChannelMonitor::Owner {
   bool is_send_queue_full() const;
   void schedule_tick_if_needed();
   void open_channel();
+  void replace_silent_channel();
+  void discard_channel(const Error& error);
   void close_channel(const Error& error);
   void handle_ready();
   void handle_frame(Frame& frame);
   void notify_users();
   void open_probe_channel();
+  void adopt_probe_channel(const std::string& address);
   void handle_probe_timeout();
   void send_ping() override { send_padded_ping({}); }
   void send_padded_ping(Buffer padding);

@@ -11,6 +11,10 @@ namespace {
 // 100,000 volumes are refused at once.
 constexpr Duration kRefreshInterval = 4s;
 
+bool is_usable(const ServerLink* link) {
+  return link != nullptr && link->is_ready() && !link->is_unreachable();
+}
+
 }  // namespace
 
 VolumeRoute::VolumeRoute(ClientContext& context, VolumeId volume, ServerLink::User& user)
@@ -47,9 +51,22 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
 
 void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
                                    uint64_t attach_generation, uint64_t connection_number) {
-  if (buddy_ == nullptr || !buddy_->is_ready()) {
+  const MonotonicTime now = context_.runtime.get_time();
+  ClientRequest request{.volume = volume_,
+                        .epoch = epoch_,
+                        .attach_generation = attach_generation,
+                        .connection_number = connection_number,
+                        .offset_bytes = static_cast<uint64_t>(request_age / 1ms),
+                        .operation = Operation::kHandover};
+  if (!is_usable(buddy_)) {
     next_handover_time_ = {};  // The last request may have been lost with its channel.
-    return;
+    if (request_age < kMaxDetectionTime || now < next_backlog_report_time_ || !is_usable(primary_))
+      return;
+    // The primary cannot see the requests that wait for this client's window.
+    next_backlog_report_time_ = now + kHandoverInterval;
+    request.request_id = context_.allocate_number();
+    primary_->send_request(request, {}, user_);
+    return primary_->cancel_request(request.request_id);
   }
   // The pings that would show a degradation wait in the same growing queue as the requests.
   const bool is_slow = request_age >= kMaxDetectionTime &&
@@ -59,11 +76,11 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
   const Health health =
       std::max({primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy,
                 is_slow ? Health::kDegraded : Health::kHealthy});
-  const bool is_complaint = health > buddy_->get_health() &&
+  const bool is_queue_shared = health == Health::kDegraded && primary_->is_queue_shared(*buddy_);
+  const bool is_complaint = health > buddy_->get_health() && !is_queue_shared &&
                             (health != Health::kDegraded || is_slow ||
                              is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()));
   if (!is_complaint && request_age < kMaxDetectionTime) return;
-  const MonotonicTime now = context_.runtime.get_time();
   // The buddy's answer rules out this client's own network, and the second connection a lost
   // packet.
   const bool is_confirmed = is_complaint && primary_->is_path_cut() &&
@@ -79,16 +96,10 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
   ++context_.counters.handover_request_count;
   buddy_->cancel_request(handover_request_id_);
   handover_request_id_ = context_.allocate_number();
-  buddy_->send_request({.request_id = handover_request_id_,
-                        .volume = volume_,
-                        .epoch = epoch_,
-                        .attach_generation = attach_generation,
-                        .connection_number = connection_number,
-                        .offset_bytes = static_cast<uint64_t>(request_age / 1ms),
-                        .length_bytes = is_complaint ? static_cast<uint64_t>(age / 1ms) : 0,
-                        .operation = Operation::kHandover,
-                        .flags = encode_health(is_complaint ? health : Health::kHealthy)},
-                       {}, user_);
+  request.request_id = handover_request_id_;
+  request.length_bytes = is_complaint ? static_cast<uint64_t>(age / 1ms) : 0;
+  request.flags = encode_health(is_complaint ? health : Health::kHealthy);
+  buddy_->send_request(request, {}, user_);
 }
 
 void VolumeRoute::refresh(MonotonicTime now) {

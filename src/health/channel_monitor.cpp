@@ -41,9 +41,7 @@ MonotonicTime ChannelMonitor::record_ping() {
 
 void ChannelMonitor::record_echo(MonotonicTime ping_time) {
   const MonotonicTime now = runtime_.get_time();
-  round_trip_ = now - std::clamp(ping_time, now - kReconnectTimeout, now);
-  estimator_.record_delay(round_trip_, now);
-  estimator_.record_latency(round_trip_, now);
+  record_round_trip(now - std::clamp(ping_time, now - kReconnectTimeout, now), now);
   unanswered_ping_time_ = ping_time < last_ping_time_ ? std::optional(now) : std::nullopt;
   is_in_grace_period_ = is_suspected_ = false;
   const bool was_connecting = is_connecting();
@@ -66,10 +64,28 @@ void ChannelMonitor::record_reply(MonotonicTime send_time, Duration round_trip) 
     return;
   }
   sampled_request_time_ = std::max(sampled_request_time_, send_time);
-  round_trip_ = round_trip;
-  const MonotonicTime now = runtime_.get_time();
+  record_round_trip(round_trip, runtime_.get_time());
+}
+
+void ChannelMonitor::record_round_trip(Duration round_trip, MonotonicTime now) {
+  previous_round_trip_ = std::exchange(round_trip_, round_trip);
+  if (round_trip > kLimits.max_latency) late_time_ = now;
   estimator_.record_delay(round_trip, now);
   estimator_.record_latency(round_trip, now);
+}
+
+Duration ChannelMonitor::get_ping_age() const {
+  return unanswered_ping_time_ ? runtime_.get_time() - *unanswered_ping_time_ : 0s;
+}
+
+bool ChannelMonitor::is_delay_similar(const ChannelMonitor& other) const {
+  const Duration max_similar_delay =
+      std::max({other.round_trip_, other.previous_round_trip_, other.get_ping_age()}) +
+      kLimits.max_latency;
+  const Duration repeated_delay =
+      std::min(round_trip_, std::max(previous_round_trip_, get_ping_age()));
+  return repeated_delay <= max_similar_delay &&
+         std::max(round_trip_, get_ping_age()) <= max_similar_delay + kLimits.max_latency;
 }
 
 void ChannelMonitor::record_refusal() {
@@ -82,11 +98,11 @@ void ChannelMonitor::record_suspicion() {
 }
 
 // A timeout that has grown postpones this too, because resends would add to the congestion.
-bool ChannelMonitor::should_reconnect() const {
+bool ChannelMonitor::is_silent_for(Duration duration) const {
   return health_ == Health::kUnreachable &&
          runtime_.get_time() >
              std::max(owner_.get_last_receive_time(), change_time_ - kLimits.min_timeout) +
-                 kReconnectTimeout;
+                 duration;
 }
 
 // The peer's pings postpone this side's, so an idle link carries one exchange per interval.

@@ -30,9 +30,12 @@ class ChannelMonitor {
 
   static constexpr HealthEstimator::Limits kLimits{
       .min_timeout = 150ms, .max_timeout = kMaxDetectionTime / 2, .max_latency = kMaxRoundTrip};
-  // After this silence the owner opens a new connection, because TCP's retransmissions back off for
-  // minutes.
+  // After this silence the owner opens a second connection, because TCP's retransmissions back off
+  // for minutes. That replaces the first only once its handshake has finished: a queue delays both,
+  // and the resends of a new session would lengthen it.
   static constexpr Duration kReconnectTimeout = kMaxDetectionTime;
+  // After this silence the owner closes a connection even without a replacement.
+  static constexpr Duration kCloseTimeout = 2 * kStallBound;
   // The first ping of a connection is padded beyond a jumbo frame, so that a path that drops large
   // packets stays unreachable.
   static constexpr size_t kPaddingBytes = 9216;
@@ -61,18 +64,30 @@ class ChannelMonitor {
   }
   Duration get_round_trip() const { return round_trip_; }
   bool is_lagging() const { return estimator_.is_lagging(); }
+  // A round trip was late within HealthEstimator::kDelayWindow.
+  bool was_recently_late() const {
+    return runtime_.get_time() < late_time_ + HealthEstimator::kDelayWindow;
+  }
+  // Whether a queue that this path shares with `other` may explain its round trip. The samples of
+  // such a queue vary, so that is ruled out only by two in a row that are slower by
+  // kMaxRoundTrip, or by one that is slower by twice as much.
+  bool is_delay_similar(const ChannelMonitor& other) const;
   // No ping has been echoed yet, and none is overdue.
   bool is_connecting() const { return !has_echo_ && health_ != Health::kUnreachable; }
   // After a common fault, the other paths may be about to recover too.
   bool has_just_recovered() const { return runtime_.get_time() < recovery_end_time_; }
-  bool should_reconnect() const;
+  bool should_reconnect() const { return is_silent_for(kReconnectTimeout); }
+  bool should_close() const { return is_silent_for(kCloseTimeout); }
   // No ping is unanswered, and the round trip was last measured at least `age` ago.
   bool is_sample_older_than(Duration age) const {
     return !unanswered_ping_time_ && runtime_.get_time() >= get_sample_time() + age;
   }
 
  private:
+  bool is_silent_for(Duration duration) const;
   MonotonicTime get_sample_time() const { return std::max(last_ping_time_, sampled_request_time_); }
+  Duration get_ping_age() const;
+  void record_round_trip(Duration round_trip, MonotonicTime now);
   MonotonicTime get_next_ping_time() const;
   MonotonicTime get_silence_start_time(MonotonicTime ping_time) const;
   MonotonicTime get_overdue_time(MonotonicTime ping_time) const;
@@ -91,6 +106,8 @@ class ChannelMonitor {
   bool has_echo_ = false;
   bool is_suspected_ = false;
   Duration round_trip_{};
+  Duration previous_round_trip_{};
+  MonotonicTime late_time_ = MonotonicTime::min();
 
   std::optional<MonotonicTime> wait_start_time_;
   std::optional<MonotonicTime> unanswered_ping_time_;

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/units.h"
+#include "health/stall_bound.h"
 
 namespace buddy {
 
@@ -25,9 +26,9 @@ enum class Health : uint8_t {
 inline constexpr int kCongestionFactor = 4;
 
 // A busy path's pings wait behind its own requests, and so would those of the idle path that
-// replaces it.
+// replaces it. A path that is timely again is about to recover.
 constexpr bool is_worth_moving(Duration busy_round_trip, Duration idle_round_trip) {
-  return busy_round_trip > 3 * idle_round_trip;
+  return busy_round_trip > std::max(3 * idle_round_trip, kMaxRoundTrip);
 }
 
 constexpr uint32_t encode_health(Health health) {

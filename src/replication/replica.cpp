@@ -69,15 +69,20 @@ void Replica::handle_request(PendingRequest request) {
   if (proposal != nullptr && proposal->try_hold_request(request)) return;
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
-  if (is_handover && view_.buddy == disk_ && partner_link_ &&
-      holder_priority_.accept_handover(request)) {
+  const bool has_backlog = request.header.offset_bytes >= uint64_t{kMaxDetectionTime / 1ms};
+  if (is_handover && is_primary() && request.header.epoch == view_.epoch) {
+    // The client cannot reach the buddy.
+    handover_ = {.expiry = request.arrival_time + kHandoverLifetime, .has_backlog = has_backlog};
+    poll();
+  } else if (is_handover && view_.buddy == disk_ && partner_link_ &&
+             holder_priority_.accept_handover(request)) {
     const bool is_repeated =
         request.arrival_time < handover_.expiry && handover_.health != Health::kHealthy;
     handover_ = {decode_health(request.header.flags),
                  1ms * std::min<uint64_t>(request.header.length_bytes, 1h / 1ms),
                  request.arrival_time + kHandoverLifetime,
                  is_repeated ? handover_.echo_number : partner_link_->request_echo(volume_),
-                 request.header.offset_bytes >= uint64_t{kMaxDetectionTime / 1ms}};
+                 has_backlog};
     poll();
   }
 }
@@ -358,9 +363,8 @@ PairReport Replica::make_report() const {
   const HandoverRequest handover = now < handover_.expiry ? handover_ : HandoverRequest{};
   const bool has_epoch_ended = !has_role() || last_role_epoch_ != view_.epoch;
   const auto* primary = std::get_if<Primary>(&role_);
-  const bool has_backlog = primary != nullptr && !is_bug_seeded("primary_reports_no_backlog")
-                               ? primary->has_backlog()
-                               : handover.has_backlog;
+  const bool has_backlog = handover.has_backlog || (primary != nullptr && primary->has_backlog() &&
+                                                    !is_bug_seeded("primary_reports_no_backlog"));
   Health partner_health = Health::kUnreachable;
   if (partner_link_ && !view_.is_partner_lost) {
     // A link that is only beginning to lag keeps a pair, unless a client's backlog has used up the

@@ -23,7 +23,8 @@ Connection::Connection(Runtime& runtime, std::unique_ptr<Stream> stream,
       channel_(accept_channel(runtime, std::move(stream), credential, make_channel_handlers())) {}
 
 Channel::Handlers Connection::make_channel_handlers() {
-  return {.on_frame = [this](Frame& frame) { handler_->handle_frame(*this, frame); },
+  return {.on_ready = [this] { handler_->handle_ready(*this); },
+          .on_frame = [this](Frame& frame) { handler_->handle_frame(*this, frame); },
           .on_closed = [this](const Error& error) { handler_->handle_close(*this, error); }};
 }
 

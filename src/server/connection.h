@@ -16,6 +16,7 @@ class Connection {
   class Handler {
    public:
     virtual ~Handler() = default;
+    virtual void handle_ready(Connection& /*connection*/) {}
     virtual void handle_frame(Connection& connection, Frame& frame) = 0;
     virtual void handle_close(Connection& connection, const Error& error) = 0;
   };

@@ -85,20 +85,44 @@ void Link::update_connection(const std::string& address) {
   const MonotonicTime now = context_.runtime.get_time();
   address_ = address;
   if (is_needed()) last_needed_time_ = now;
-  if (connection_ && monitor_.should_reconnect()) close_connection();
+  if (connection_ && monitor_.should_reconnect()) replace_silent_connection();
   connect_if_due();
+}
+
+std::unique_ptr<Connection> Link::open_connection() {
+  Connection::Handler& handler = *this;
+  return std::make_unique<Connection>(context_.runtime, address_, context_.credential, handler);
+}
+
+void Link::replace_silent_connection() {
+  if (session_ == 0 || !is_needed() || address_.empty() || monitor_.should_close() ||
+      is_bug_seeded("queued_connection_is_closed")) {
+    return close_connection();
+  }
+  if (replacement_ &&
+      context_.runtime.get_time() < replacement_connect_time_ + ChannelMonitor::kReconnectTimeout) {
+    return;
+  }
+  replacement_ = open_connection();
+  replacement_connect_time_ = replacement_->get_channel().get_last_receive_time();
 }
 
 void Link::connect_if_due() {
   const MonotonicTime now = context_.runtime.get_time();
   if (connection_ || !is_needed() || address_.empty() || now < next_connect_time_) return;
-  Connection::Handler& handler = *this;
-  connection_ =
-      std::make_unique<Connection>(context_.runtime, address_, context_.credential, handler);
+  std::unique_ptr<Connection> connection = open_connection();
+  const MonotonicTime connect_time = connection->get_channel().get_last_receive_time();
+  use_outgoing_connection(std::move(connection), connect_time);
+}
+
+void Link::use_outgoing_connection(std::unique_ptr<Connection> connection,
+                                   MonotonicTime connect_time) {
+  close_connection();
+  connection_ = std::move(connection);
   send_hello();
   is_outgoing_ = true;
-  connect_time_ = connection_->get_channel().get_last_receive_time();
-  next_connect_time_ = now + add_jitter(context_.runtime, connect_delay_);
+  connect_time_ = connect_time;
+  next_connect_time_ = connect_time + add_jitter(context_.runtime, connect_delay_);
   connect_delay_ = std::min(2 * connect_delay_, ChannelMonitor::kReconnectTimeout);
   monitor_.record_ping();
 }
@@ -149,9 +173,15 @@ MonotonicTime Link::get_last_receive_time() const {
 }
 
 void Link::handle_health_change() {
+  if (is_reachable()) replacement_.reset();
   if (!is_reachable()) log_event(LogLevel::kWarning, "peer_unreachable", "peer={:016x}", peer_);
   if (monitor_.get_health() != Health::kHealthy) context_.on_impaired();
   context_.on_change();
+}
+
+void Link::handle_ready(Connection& connection) {
+  if (&connection == replacement_.get())
+    use_outgoing_connection(std::move(replacement_), replacement_connect_time_);
 }
 
 void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
@@ -176,10 +206,13 @@ void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
   }
 }
 
-void Link::handle_close(Connection& /*connection*/, const Error& error) {
+void Link::handle_close(Connection& connection, const Error& error) {
   log_event(LogLevel::kDebug, "link_closed", "peer={:016x} error=\"{}\"", peer_, error.message);
   // After a reset the next connection works, whereas a process that has ended refuses it.
-  const bool is_refused = is_outgoing_ && get_last_receive_time() == connect_time_;
+  const MonotonicTime receive_time = connection.get_channel().get_last_receive_time();
+  const bool is_refused = &connection == replacement_.get()
+                              ? receive_time == replacement_connect_time_
+                              : is_outgoing_ && receive_time == connect_time_;
   close_connection();
   if (is_refused) return monitor_.record_refusal();
   connect_if_due();
@@ -202,6 +235,7 @@ void Link::start_session(const PeerHello& hello) {
 
 void Link::close_connection() {
   connection_.reset();
+  replacement_.reset();
   session_ = 0;
   watermarks_.clear();
 }

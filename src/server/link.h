@@ -55,7 +55,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
 
   // This side needs the link for as long as a copy of the result exists.
   std::shared_ptr<PeerLink> acquire_handle();
-  bool has_just_recovered() const { return monitor_.has_just_recovered(); }
+  const ChannelMonitor& get_monitor() const { return monitor_; }
   // Neither side has needed the link for a while.
   bool is_unused(MonotonicTime now) const;
 
@@ -73,6 +73,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
  private:
   void send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) override;
   void add_wait_count(int count) override;
+  void handle_ready(Connection& connection) override;
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   MonotonicTime get_last_receive_time() const override;
@@ -82,7 +83,10 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   bool is_needed() const { return !handle_.expired(); }
   void send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes = 0);
   void send_queued_watermarks();
+  std::unique_ptr<Connection> open_connection();
+  void replace_silent_connection();
   void connect_if_due();
+  void use_outgoing_connection(std::unique_ptr<Connection> connection, MonotonicTime connect_time);
   void send_hello();
   void start_session(const PeerHello& hello);
   void close_connection();
@@ -92,6 +96,9 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   const DiskId peer_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  // Replaces a silent connection_, if its handshake finishes before that one echoes a ping.
+  std::unique_ptr<Connection> replacement_;
+  MonotonicTime replacement_connect_time_{};
   bool is_outgoing_ = false;
   uint64_t session_address_hash_ = 0;
   MonotonicTime connect_time_{};

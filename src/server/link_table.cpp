@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/seeded_bug.h"
+#include "rpc/pair_report.h"
+
 namespace buddy {
 
 LinkTable::LinkTable(LinkContext context, const AddressBook& addresses)
@@ -10,6 +13,29 @@ LinkTable::LinkTable(LinkContext context, const AddressBook& addresses)
   context_.on_impaired = [this] {
     for (const auto& [peer, link] : links_) link->probe_peer();
   };
+}
+
+bool LinkTable::is_queue_shared(const Link& link) const {
+  size_t reachable_count = 0;
+  size_t late_count = 0;
+  for (const auto& [peer, other] : links_) {
+    if (other.get() == &link || !other->is_reachable()) continue;
+    if (!link.get_monitor().is_delay_similar(other->get_monitor())) return false;
+    ++reachable_count;
+    if (other->get_monitor().was_recently_late()) ++late_count;
+  }
+  return late_count > 0 && 2 * late_count >= reachable_count;
+}
+
+bool LinkTable::has_only_shared_queue() const {
+  bool has_lagging_link = false;
+  for (const auto& [peer, link] : links_) {
+    if (!link->is_reachable()) continue;
+    if (link->get_condition() != proto::CONDITION_HEALTHY) return false;
+    if (link->is_lagging() && !is_queue_shared(*link)) return false;
+    has_lagging_link |= link->is_lagging();
+  }
+  return has_lagging_link;
 }
 
 std::shared_ptr<PeerLink> LinkTable::get_link(DiskId peer) {
@@ -80,6 +106,14 @@ std::vector<DiskId> LinkTable::list_unreachable_peers() const {
 }
 
 void LinkTable::report_link_health(proto::ServerMessage& message) const {
+  // A timely sample of a shared queue is chance, and a failover would only lengthen that queue. A
+  // stalled pair must still try every link.
+  const auto is_stalled = [](const proto::PartnerRequest& request) {
+    return decode_report(request).is_stalled();
+  };
+  const bool are_all_lagging = std::ranges::none_of(message.partner_requests(), is_stalled) &&
+                               has_only_shared_queue() &&
+                               !is_bug_seeded("pair_leaves_shared_queue");
   for (const auto& [peer, link] : links_) {
     if (!link->is_reachable()) {
       message.add_unreachable_peers(to_integer(peer));
@@ -87,7 +121,8 @@ void LinkTable::report_link_health(proto::ServerMessage& message) const {
       proto::LinkReport& report = *message.add_links();
       report.set_peer(to_integer(peer));
       report.set_round_trip_microseconds(static_cast<uint32_t>(link->get_round_trip() / 1us));
-      report.set_is_lagging(link->is_lagging() || link->has_just_recovered());
+      report.set_is_lagging(are_all_lagging || link->is_lagging() ||
+                            link->get_monitor().has_just_recovered());
     }
   }
 }

@@ -35,6 +35,11 @@ class LinkTable {
   void report_link_health(proto::ServerMessage& message) const;
 
  private:
+  // At least half of the other links have recently been late, and none is clearly faster.
+  bool is_queue_shared(const Link& link) const;
+  // Some links lag, such a queue explains all of them, and no peer reports a fault.
+  bool has_only_shared_queue() const;
+
   LinkContext context_;
   const AddressBook& addresses_;
   std::map<DiskId, std::unique_ptr<Link>> links_;

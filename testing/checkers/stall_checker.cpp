@@ -22,16 +22,15 @@ constexpr Duration kMaxRoundTrip = 400ms;
 constexpr Duration kMaxDiskLatency = 100ms;
 constexpr Duration kMaxLogLatency = 300ms;
 
-// The longest time that a packet sent at `now`, behind `load_bytes`, can take. Retransmissions have
-// no bound.
-std::optional<Duration> get_max_delay(const SimulatedNetwork::Link& link, Duration now,
+// The longest time that a packet sent at `now`, behind `load_bytes`, can take unless it is lost.
+std::optional<Duration> get_max_delay(const SimulatedNetwork& network,
+                                      const SimulatedNetwork::Link& link, Duration now,
                                       uint64_t load_bytes = 0) {
   const LinkConditions& conditions = link.conditions;
-  if (link.block_count > 0 || conditions.loss_probability > 0 ||
-      conditions.max_segment_bytes != SIZE_MAX || conditions.is_queue_shared) {
-    return std::nullopt;
-  }
-  Duration busy_until = std::max(now, link.own_queue.busy_until);
+  if (link.block_count > 0 || conditions.max_segment_bytes != SIZE_MAX) return std::nullopt;
+  const NetworkQueue& first_queue =
+      conditions.is_queue_shared ? network.get_shared_queue() : link.own_queue;
+  Duration busy_until = std::max(now, first_queue.busy_until);
   for (const NetworkQueue* queue : link.shared_queues) {
     busy_until = std::max(busy_until, queue->busy_until);
   }
@@ -339,11 +338,15 @@ bool StallChecker::is_connected(const SimulatedProcess& first, const SimulatedPr
                                 uint64_t load_bytes) {
   SimulatedNetwork& network = deployment_.get_network();
   const Duration now = deployment_.get_world().get_time();
-  const auto forward =
-      get_max_delay(network.get_link(first.get_host(), second.get_host()), now, load_bytes);
-  const auto reverse = get_max_delay(network.get_link(second.get_host(), first.get_host()), now);
+  const auto& forward_link = network.get_link(first.get_host(), second.get_host());
+  const auto& reverse_link = network.get_link(second.get_host(), first.get_host());
+  const auto forward = get_max_delay(network, forward_link, now, load_bytes);
+  const auto reverse = get_max_delay(network, reverse_link, now);
+  // A round trip counts one retransmission, even if both directions lose packets.
+  const bool is_lossy =
+      forward_link.conditions.loss_probability > 0 || reverse_link.conditions.loss_probability > 0;
   return first.is_responsive() && second.is_responsive() && forward && reverse &&
-         *forward + *reverse <= kMaxRoundTrip;
+         *forward + *reverse + (is_lossy ? kMinRetransmissionTimeout : 0s) <= kMaxRoundTrip;
 }
 
 }  // namespace buddy

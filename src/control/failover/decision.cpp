@@ -231,10 +231,8 @@ bool is_postponed_by_overload(const Situation& situation) {
          !is_bug_seeded("overload_is_ignored");
 }
 
-// The timely link of a congested member may only be idle. A pair with a backlog tries it if the
-// partner cannot serve instead.
-void trust_measured_replacement(std::optional<MemberReport>& report, const Member& partner) {
-  if (partner.is_complete) return;
+// The timely link of a congested member may only be idle. A pair with a backlog tries it.
+void trust_measured_replacement(std::optional<MemberReport>& report) {
   if (report && report->replacement && report->replacement->is_measured_healthy)
     report->replacement->health = Health::kHealthy;
 }
@@ -263,8 +261,8 @@ Decision choose_configuration(Situation situation) {
       is_pair_serving(situation) &&
       (!situation.has_client_backlog || is_bug_seeded("client_backlog_is_ignored"));
   if (situation.has_client_backlog) {
-    trust_measured_replacement(situation.sender.report, situation.other);
-    trust_measured_replacement(situation.other.report, situation.sender);
+    trust_measured_replacement(situation.sender.report);
+    trust_measured_replacement(situation.other.report);
   }
   ignore_explained_complaint(situation);
   const Member& other = situation.other;

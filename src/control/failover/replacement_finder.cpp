@@ -42,9 +42,7 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
     const Disk* disk = context.state.disks.find(DiskId{peer});
     return disk != nullptr && context.monitor.get_remaining_heartbeat_time(*disk) > 0s;
   };
-  const int64_t silent_count = decode_report(request).is_stalled()
-                                   ? std::ranges::count_if(message.unreachable_peers(), is_alive)
-                                   : 0;
+  const int64_t silent_count = std::ranges::count_if(message.unreachable_peers(), is_alive);
   lagging_link_count_ = std::ranges::count_if(message.links(), &proto::LinkReport::is_lagging);
   has_several_impaired_links_ = lagging_link_count_ + silent_count > 1;
   is_network_congested_ = lagging_link_count_ + silent_count >

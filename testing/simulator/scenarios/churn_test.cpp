@@ -124,6 +124,20 @@ TEST_P(ChurnTest, PrepareOutlastsARetransmissionDuringAnOverload) {
   EXPECT_EQ(count_grants() - initial_count, 1U);
 }
 
+TEST_P(ChurnTest, BacklogEndsThePostponementAlthoughTheClientCannotReachTheBuddy) {
+  run_moving_overload(2);
+  set_slow_servers({});
+  cluster->run_for(3s);
+  SimulatedServer& buddy = get_buddy();
+  partition_processes(get_client(), buddy);
+  // The link carries eight of the ten writes per second, so it never falls silent.
+  get_network().get_link(get_primary().get_host(), buddy.get_host()).conditions = {
+      .bytes_per_second = 8 * kBlockBytes};
+  if (GetParam() == "disk") set_disk_conditions(buddy, {.operations_per_second = 2});
+  EXPECT_LT(measure_steady_writes(20s) / 1ms, kStallBound / 1ms);
+  EXPECT_FALSE(is_member(buddy));
+}
+
 TEST_P(ChurnTest, BacklogOfAClientEndsThePostponement) {
   run_moving_overload(2);
   set_slow_servers({});

@@ -371,7 +371,7 @@ TEST_P(FairnessTest, BacklogOfZoneCutStaysWithTenantAndClears) {
                            1e3 * to_seconds(stall), 1e3 * to_seconds(later_stall), get_backlog(),
                            initial_backlog);
   EXPECT_LE(stall, 1500ms);
-  check_known_miss<Duration>(later_stall, 250ms, 2, "a few seeds have a later stall of 300 ms");
+  EXPECT_LE(later_stall, 250ms);
   ASSERT_GT(get_backlog(), initial_backlog + kRequestsPerSecond);
   EXPECT_TRUE(cluster->run_until([&] { return get_backlog() == 0; }, 10s));
 }

@@ -67,28 +67,52 @@ class LowBandwidthTest : public StallTest {
 
 // After the hold-down the idle links are timely, and the prepare of a rejoin times out on them.
 TEST_F(LowBandwidthTest, FailoverAndFailedRejoinFitTheStallBound) {
-  bool has_known_miss = false;
   for (const uint32_t server_count : {3U, 9U}) {
     for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
       SCOPED_TRACE(fmt::format("server_count={} seed={}", server_count, seed));
       start_loaded_cluster(seed, server_count);
       limit_peer_bandwidth(cluster->get_servers()[0], 15'000);
       run_load(20s);
-      if (server_count == 9 && seed == 3) has_known_miss = clear_stall_violation();
       expect_no_violation();
     }
   }
-  check_known_failure(!has_known_miss,
-                      "in 3% of the seeds, the slow member's attempt uses up the time");
 }
 
 TEST_F(LowBandwidthTest, FailoverDirectlyAfterAnOverloadFitsTheStallBound) {
-  for (uint64_t seed = 41; seed <= 60 && !IsSkipped(); ++seed) {
+  for (uint64_t seed = 41; seed <= 60; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     start_loaded_cluster(seed, /*server_count=*/9, /*is_overloaded=*/true);
     limit_peer_bandwidth(cluster->get_servers()[0], 15'000);
     run_load(10s);
-    check_known_stall({}, "nothing measures the bandwidth of an idle link");
+    expect_no_violation();
+  }
+}
+
+// Otherwise the primary would repeat a refused report only after a second.
+TEST_F(LowBandwidthTest, PrimaryReportsItsOwnBacklog) {
+  start_loaded_cluster(/*seed=*/1, /*server_count=*/9);
+  bool is_reported = false;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    if (frame.type != FrameType::kServerMessage) return;
+    const auto message = frame.decode_message<proto::ServerMessage>();
+    for (const proto::PartnerRequest& request : message.partner_requests()) {
+      const Volume& record = cluster->get_volume(VolumeId{request.volume()});
+      is_reported |= request.has_client_backlog() && Epoch{request.known_epoch()} == record.epoch &&
+                     &cluster->get_server(record.primary).get_host() == &frame.stream.source;
+    }
+  });
+  limit_peer_bandwidth(cluster->get_servers()[0], 15'000);
+  run_load(4s);
+  EXPECT_TRUE(is_reported);
+}
+
+TEST_F(LowBandwidthTest, HandoverFromACutLinkOfAClientFitsTheStallBound) {
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    start_loaded_cluster(seed, /*server_count=*/3, /*is_overloaded=*/seed % 2 == 0);
+    partition_processes(get_client(), cluster->get_servers()[0]);
+    run_load(10s);
+    expect_no_violation();
   }
 }
 

@@ -1,6 +1,6 @@
 // Load above the capacity of the network or the disks. See journal/overload.md.
 
-#include "simulator/known_miss.h"
+#include "rpc/peer_messages.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -65,27 +65,58 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
   // Each block crosses the shared queue twice.
   constexpr Duration kTransferTime =
       1s * (2 * kVolumeCount * kQueueDepth * kBlockBytes) / kBytesPerSecond;
-  int late_seed_count = 0;
   for (uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
     start_volumes(kVolumeCount, seed);
     set_data_link_conditions({.bytes_per_second = kBytesPerSecond, .is_queue_shared = true});
     submit_burst();
-    if (!wait_for_writes(2 * kTransferTime)) ++late_seed_count;
-    ASSERT_TRUE(wait_for_writes(kTransferTime)) << "unfinished_count=" << unfinished_count;
+    ASSERT_TRUE(wait_for_writes(kTransferTime * 3 / 2)) << "unfinished_count=" << unfinished_count;
   }
-  ASSERT_LE(late_seed_count, 2);
-  check_known_failure(late_seed_count == 0, "about 2% of the seeds exceed twice the transfer time");
 }
 
-TEST_F(OverloadTest, BurstOnSaturatedNetworkCausesNoReconfiguration) {
+TEST_F(OverloadTest, QueueOfSecondsClosesNoConnection) {
   start_volumes(16);
-  const uint64_t initial_count = get_counter("control.configuration");
+  size_t new_session_count = 0;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    if (frame.type == Join::kType || frame.type == ClientHello::kType) ++new_session_count;
+  });
   set_data_link_conditions({.bytes_per_second = 512 * kKiB, .is_queue_shared = true});
   submit_burst();
-  ASSERT_TRUE(wait_for_writes(10min));
-  check_known_miss(get_counter("control.configuration"), initial_count, /*max_ratio=*/50,
-                   "a queue of seconds looks like a silent partner");
+  cluster->run_for(10s);
+  EXPECT_EQ(new_session_count, 0U);
+}
+
+TEST_F(OverloadTest, PrepareOutlastsASilenceOfALinkThatWasLagging) {
+  start_volumes(6);
+  // An attempt may then take 3 s, and a link is unreachable after 2 s.
+  set_data_link_conditions({.minimum_delay = 380ms, .maximum_delay = 380ms});
+  cluster->run_for(10s);
+  size_t prepare_count = 0;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    if (frame.type == Prepare::kType) ++prepare_count;
+  });
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s,
+                            [this](SimulatedHost& proposer, SimulatedHost& candidate) {
+                              get_network().block_link(candidate, proposer);
+                              cluster->get_world().schedule(2300ms, [this, &candidate, &proposer] {
+                                get_network().unblock_link(candidate, proposer);
+                              });
+                            });
+  cluster->create_volume();
+  EXPECT_EQ(prepare_count, 1U);
+}
+
+// Earlier versions of the rules failed with these seeds.
+TEST_F(OverloadTest, BurstOnSaturatedNetworkCausesNoReconfiguration) {
+  for (const uint64_t seed : {1, 14, 15, 56, 102, 284}) {
+    SCOPED_TRACE(seed);
+    start_volumes(16, seed);
+    const uint64_t initial_count = get_counter("control.configuration");
+    set_data_link_conditions({.bytes_per_second = 512 * kKiB, .is_queue_shared = true});
+    submit_burst();
+    ASSERT_TRUE(wait_for_writes(10min));
+    EXPECT_EQ(get_counter("control.configuration"), initial_count);
+  }
 }
 
 TEST_F(OverloadTest, CongestionOfEveryLinkCausesNoReconfiguration) {

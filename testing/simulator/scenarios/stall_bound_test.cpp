@@ -3,7 +3,6 @@
 #include "health/stall_bound.h"
 #include "rpc/pair_report.h"
 #include "rpc/timing.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/regression_fixture.h"
 
 namespace buddy {
@@ -40,6 +39,51 @@ class StallBoundTest : public RegressionTest {
       cluster->run_for(3s);
     }
     ASSERT_EQ(get_epoch(), epoch);
+  }
+
+  // The primary and the leader fail `delay` after the last of 14 takeovers. With one volume, those
+  // give about the back-off of four with 150,000 volumes.
+  void check_failure_after_takeovers(uint64_t seed, Duration delay, bool is_power_lost) {
+    SCOPED_TRACE(
+        fmt::format("seed={} delay_ms={} is_power_lost={}", seed, delay / 1ms, is_power_lost));
+    ClusterOptions options = make_options();
+    options.seed = seed;
+    start_cluster_near_latency_limits(options);
+    for (int takeover_count = 0; takeover_count < 14; ++takeover_count) {
+      SimulatedController* leader = cluster->find_leader();
+      leader->get_host().pause();
+      ASSERT_TRUE(cluster->run_until(
+          [&] { return cluster->find_leader() != nullptr && cluster->find_leader() != leader; }));
+      leader->get_host().resume();
+    }
+    cluster->run_for(delay);
+    cluster->isolate_process(*old_primary);
+    SimulatedController& leader = *cluster->find_leader();
+    is_power_lost ? leader.lose_power() : leader.get_host().pause();
+    EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
+  }
+
+  // Every link between servers is slow, except one of the primary.
+  void check_backlog_uses_only_timely_link() {
+    const SimulatedServer& buddy = cluster->get_server(cluster->get_volume(volume).buddy);
+    const SimulatedServer& timely_server = *std::ranges::find_if(
+        cluster->get_servers(),
+        [&](const SimulatedServer& server) { return !is_member(server) && &server != old_buddy; });
+    for (const Duration round_trip : {120ms, 450ms}) {
+      set_round_trip_between_servers(round_trip);
+      cluster->run_for(4s);
+    }
+    set_round_trip(*old_primary, timely_server, 1ms);
+    set_round_trip(*old_primary, buddy, 800ms);
+    cluster->run_for(5s);
+    ASSERT_TRUE(is_member(buddy));
+    // Each request waits for the previous one.
+    for (int index = 0; index < 10; ++index) {
+      submit_write(3);
+      submit_request(VolumeHistory::Kind::kRead, 3);
+    }
+    EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
+    EXPECT_TRUE(is_member(timely_server));
   }
 
   // Leaves every link degraded, with its longest timeout.
@@ -103,25 +147,12 @@ TEST_F(StallBoundTest, OnlyCompleteMemberWithABacklogUsesItsOnlyTimelyLink) {
   start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/7));
   cluster->crash_server(*old_buddy);
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
-  const SimulatedServer& buddy = cluster->get_server(cluster->get_volume(volume).buddy);
-  const SimulatedServer& timely_server = *std::ranges::find_if(
-      cluster->get_servers(),
-      [&](const SimulatedServer& server) { return !is_member(server) && &server != old_buddy; });
-  for (const Duration round_trip : {120ms, 450ms}) {
-    set_round_trip_between_servers(round_trip);
-    cluster->run_for(4s);
-  }
-  set_round_trip(*old_primary, timely_server, 1ms);
-  set_round_trip(*old_primary, buddy, 800ms);
-  cluster->run_for(5s);
-  ASSERT_TRUE(is_member(buddy));
-  // Each request waits for the previous one.
-  for (int index = 0; index < 10; ++index) {
-    submit_write(3);
-    submit_request(VolumeHistory::Kind::kRead, 3);
-  }
-  EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
-  EXPECT_TRUE(is_member(timely_server));
+  check_backlog_uses_only_timely_link();
+}
+
+TEST_F(StallBoundTest, CompletePairWithABacklogUsesItsOnlyTimelyLink) {
+  start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/7));
+  check_backlog_uses_only_timely_link();
 }
 
 TEST_F(StallBoundTest, NewPrimaryServesARequestThatOvertakesItsView) {
@@ -141,28 +172,17 @@ TEST_F(StallBoundTest, NewPrimaryServesARequestThatOvertakesItsView) {
   EXPECT_EQ(attempt_count, 1);
 }
 
-// With one volume, 14 takeovers give about the back-off of four with 150,000 volumes.
 TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers) {
-  Duration longest_stall{};
   for (Duration delay = 0ms; delay < 1500ms; delay += 30ms) {
-    for (const bool is_power_lost : {false, true}) {
-      start_cluster_near_latency_limits();
-      for (int takeover_count = 0; takeover_count < 14; ++takeover_count) {
-        SimulatedController* leader = cluster->find_leader();
-        leader->get_host().pause();
-        ASSERT_TRUE(cluster->run_until(
-            [&] { return cluster->find_leader() != nullptr && cluster->find_leader() != leader; }));
-        leader->get_host().resume();
-      }
-      cluster->run_for(delay);
-      cluster->isolate_process(*old_primary);
-      SimulatedController& leader = *cluster->find_leader();
-      is_power_lost ? leader.lose_power() : leader.get_host().pause();
-      longest_stall = std::max(longest_stall, measure_write(3));
-    }
+    for (const bool is_power_lost : {false, true})
+      check_failure_after_takeovers(/*seed=*/1, delay, is_power_lost);
   }
-  ASSERT_LT(longest_stall / 1ms, (kStallBound + 250ms) / 1ms);
-  check_known_failure(longest_stall < kStallBound, "some phases of the timers exceed the bound");
+}
+
+// These seeds have the longest stalls of 4,000, under this and under earlier takeover policies.
+TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsInTheWorstPhasesAfterATakeover) {
+  for (const int seed : {3, 301, 325, 813, 1307, 1308, 1701, 1709, 1805, 2823})
+    check_failure_after_takeovers(seed, 30ms * (seed / 2 % 50), /*is_power_lost=*/seed % 2 == 1);
 }
 
 TEST_F(StallBoundTest, LatenciesThatVaryUpToTheirLimitsCauseNoTakeover) {

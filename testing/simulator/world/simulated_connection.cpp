@@ -11,7 +11,6 @@ namespace {
 // Both kernels' buffers together.
 constexpr size_t kWindowBytes = 256 * kKiB;
 constexpr size_t kMaxSegmentBytes = 64 * kKiB;
-constexpr Duration kMinRetransmissionTimeout = 200ms;
 // How long a kernel retransmits the bytes of a stream that was closed.
 constexpr Duration kOrphanTimeout = 60s;
 

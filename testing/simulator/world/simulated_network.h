@@ -15,6 +15,8 @@ namespace buddy {
 class SimulatedHost;
 class SimulatedConnection;
 
+inline constexpr Duration kMinRetransmissionTimeout = 200ms;
+
 // One direction between two hosts.
 struct LinkConditions {
   Duration minimum_delay = 50us;
@@ -81,6 +83,8 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(EventQueue& queue) : queue_(queue) {}
 
   const LinkConditions& get_conditions() const { return default_conditions_; }
+  // See LinkConditions::is_queue_shared.
+  const NetworkQueue& get_shared_queue() const { return shared_queue_; }
   // Applies to every link, present and future.
   void set_conditions(const LinkConditions& conditions);
   void set_max_retransmission_timeout(Duration timeout) { max_retransmission_timeout_ = timeout; }

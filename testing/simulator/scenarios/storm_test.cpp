@@ -1,0 +1,126 @@
+// A steady load on lossy links, saturated links and backlogged disks. See
+// journal/queue-taken-for-lost-partner.md.
+
+#include "simulator/scenarios/stall_fixture.h"
+
+namespace buddy {
+namespace {
+
+// The parameter is the seed.
+class StormTest : public StallTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr uint64_t kVolumeCount = 36;
+
+  StormTest() {
+    ClusterOptions options{.server_count = 9, .seed = GetParam()};
+    options.io_timeout = 30min;
+    options.settings.set_is_rebalance_enabled(false);
+    start_cluster(options);
+    cluster->set_sample_probabilities(0, 0);
+    for (volumes = {volume}; volumes.size() < kVolumeCount;)
+      EXPECT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume()), 0));
+    run_load(2s);
+  }
+
+  // Each volume writes ten blocks per second, so each server receives about 320 KiB/s.
+  void run_load(Duration duration) {
+    constexpr Duration kInterval = Duration(100ms) / int64_t{kVolumeCount};
+    for (int64_t count = duration / kInterval; count > 0 && cluster->get_verdict(); --count) {
+      volume = volumes[write_count % kVolumeCount];
+      get_client().submit_request(
+          volume, VolumeHistory::Kind::kWrite, write_count++ * kSectorsPerBlock, kSectorsPerBlock,
+          [this, start_time = cluster->get_world().get_time()](const Result<>& result) {
+            EXPECT_TRUE(result);
+            ++finished_count;
+            max_latency = std::max(max_latency, cluster->get_world().get_time() - start_time);
+          });
+      run_for(kInterval);
+    }
+  }
+
+  void run_for(Duration duration) {
+    cluster->run_for(duration);
+    if (is_above_capacity) clear_stall_violation();
+  }
+
+  void expect_backlog_to_clear() {
+    for (int count = 0; count < 3000 && finished_count < write_count; ++count) run_for(10ms);
+    EXPECT_EQ(finished_count, write_count);
+  }
+
+  void saturate_lossy_links(uint64_t bytes_per_second) {
+    is_above_capacity = true;
+    get_network().set_conditions({.loss_probability = 0.005});
+    for (const SimulatedServer& server : cluster->get_servers())
+      get_network().add_uplink({&server.get_host()}, bytes_per_second);
+  }
+
+  // Returns the number of volumes that lose a member.
+  uint64_t isolate_zone() {
+    uint64_t affected_count = 0;
+    for (const size_t index : {0, 3, 6}) {
+      SimulatedServer& server = cluster->get_servers()[index];
+      affected_count += std::ranges::count_if(volumes, [&](VolumeId id) {
+        return &cluster->get_pair(id).primary == &server || &cluster->get_pair(id).buddy == &server;
+      });
+      cluster->isolate_process(server);
+    }
+    return affected_count;
+  }
+
+  // Includes the first configuration of each volume.
+  uint64_t count_configurations() { return get_counter("control.configuration"); }
+
+  std::vector<VolumeId> volumes;
+  // The volumes then exceed their shares, which StallChecker cannot tell.
+  bool is_above_capacity = false;
+  uint64_t write_count = 0;
+  uint64_t finished_count = 0;
+  Duration max_latency{};
+};
+
+TEST_P(StormTest, LossOnEveryLinkKeepsTheStallBound) {
+  for (const double probability : {0.005, 0.05, 0.3}) {
+    get_network().set_conditions({.loss_probability = probability});
+    run_load(6s);
+  }
+  expect_backlog_to_clear();
+  EXPECT_LT(max_latency / 1ms, kStallBound / 1ms);
+  // StallChecker applies the bound to these links.
+  EXPECT_GT(cluster->get_longest_stall(), max_latency / 2);
+  check_known_miss(count_configurations(), kVolumeCount, /*max_ratio=*/3,
+                   "a lost heartbeat corroborates the silence of a link that has lost a packet");
+}
+
+TEST_P(StormTest, BacklogOnEveryDiskCausesNoReconfiguration) {
+  is_above_capacity = true;
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_disk_conditions(server, {.operations_per_second = 3});
+  run_load(15s);
+  ASSERT_GT(max_latency, kMaxDetectionTime);
+  EXPECT_EQ(count_configurations(), kVolumeCount);
+}
+
+TEST_P(StormTest, LoadAboveTheCapacityOfLossyLinksCausesNoReconfiguration) {
+  saturate_lossy_links(300 * kKiB);
+  run_load(18s);
+  expect_backlog_to_clear();
+  check_known_miss(count_configurations(), kVolumeCount, /*max_ratio=*/3,
+                   "a pair with a backlog moves to a link that is about to be saturated too");
+}
+
+TEST_P(StormTest, ZoneOutageThatSaturatesLossyLinksChangesEachPairOnce) {
+  saturate_lossy_links(500 * kKiB);
+  run_load(3s);
+  const uint64_t expected_count = count_configurations() + isolate_zone();
+  run_load(15s);
+  expect_backlog_to_clear();
+  constexpr std::string_view kCause = "a failover chooses its buddy without regard to bandwidth";
+  check_known_miss(count_configurations(), expected_count, /*max_ratio=*/3, kCause);
+  check_known_miss(max_latency / 1ms, kStallBound / 1ms, /*max_ratio=*/7, kCause);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StormTest, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace buddy
