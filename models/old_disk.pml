@@ -12,7 +12,8 @@
  * primary's append, a change is durable at once: acknowledgement.pml covers the syncs.
  *
  * RESTART_PROOF adds the rejected design of journal/restart-proofs.md, and each PROOF_ option one of
- * the repairs that it would need.
+ * the repairs that it would need. With all of them, it stands for a false vouch that loses a
+ * committed write, but no acknowledged one.
  */
 
 #ifndef FAULTY_DISK
@@ -53,6 +54,8 @@ mtype = {
   REPLACED_PROCESS_IS_FENCED, REPLACED_COVERAGE_IS_CUT, INCOMPLETE_PRIMARY_WAITS,
   CANDIDATE_APPLIES_TAIL, SOURCE_APPLIES_TAIL, RELEASE_NEEDS_TWO_COPIES, RELEASE_IS_FENCED,
   RELEASE_VOIDS_GRANT, RELEASE_VOIDS_FILL, PREPARE_NAMES_PROCESS,
+  /* These matter only after a false vouch. */
+  CHECK_COUNTS_FILLS, SHORT_MEMBER_REFUSES_FILL, VIEW_FENCES_PREPARES,
   /* These have no counterexample within the bounds of scripts/check-model. */
   COMMIT_RECORDS_POSITIONS, RESTART_VOIDS_GRANT, SOURCE_IS_FENCED
 };
@@ -68,6 +71,7 @@ typedef Store {
   byte version;
   byte value;
   byte fill_fence;
+  byte fill_watermark;   /* With RESTART_PROOF: the highest watermark of a chunk's source. */
   byte fill_progress     /* The sequences of the last fill, which a later fill does not repeat. */
 }
 
@@ -76,6 +80,7 @@ typedef Process {
   bit is_restarted;      /* It has been in no committed configuration. */
   bit can_serve;         /* It is a primary whose view says that it is complete. */
   bit is_outdated;       /* The controller has recorded a position that its store lacks. */
+  byte view_epoch;       /* With RESTART_PROOF: of the view that precedes a check. */
   bit is_proven
 }
 
@@ -116,6 +121,7 @@ typedef Fill {
   byte keep_through;
   byte version;          /* Of the block in the chunk, or 0 if the source skipped it. */
   byte value;
+  byte source_watermark;
   bit is_order_in_flight;
   bit is_chunk_in_flight;
   bit is_valid           /* The controller would record its result. */
@@ -298,6 +304,7 @@ inline propose(disk) {
 #define MESSAGE prepares[sender]
 #define MAY_ACCEPT(process) \
   (MESSAGE.epoch > stores[process].promise && IS_RUNNING(process) && \
+   MESSAGE.epoch > processes[process].view_epoch && \
    GET_DISK(MESSAGE.candidate_process) == GET_DISK(process) && \
    (MESSAGE.candidate_process == process || !HAS_RULE(PREPARE_NAMES_PROCESS)))
 
@@ -402,11 +409,17 @@ inline commit_grant() {
 #define APPLIED_SEQUENCE (STORE.version > STORE.watermark -> STORE.version : STORE.watermark)
 #endif
 
+#define HAS_DIVERGED_FILL(process, disk) \
+  (HAS_RULE(CHECK_COUNTS_FILLS) && stores[process].fill_watermark > records[disk].watermark_limit)
+
 /* For a copy that a restarted member has replaced. */
 inline verify_copy() {
   set_role(NO_ROLE);
+#ifdef RESTART_PROOF
+  SELF.view_epoch = (HAS_RULE(VIEW_FENCES_PREPARES) -> epoch : 0);
+#endif
   if
-  :: APPLIED_SEQUENCE > records[DISK].watermark_limit ->
+  :: APPLIED_SEQUENCE > records[DISK].watermark_limit || HAS_DIVERGED_FILL(self, DISK) ->
 #ifndef RESTART_PROOF
      /* Only a false vouch lets a copy diverge. */
      assert(REMOVED_RULE != 0)
@@ -455,6 +468,9 @@ inline read_chunk() {
         fill.value = STORE.value
      :: else
      fi;
+#ifdef RESTART_PROOF
+     fill.source_watermark = STORE.watermark;
+#endif
      fill.is_chunk_in_flight = true
   fi;
   fill.keep_through = 0;
@@ -469,6 +485,13 @@ inline store_chunk() {
      STORE.value = fill.value
   :: else
   fi;
+  if
+  :: fill.source_watermark > STORE.watermark && fill.source_watermark > STORE.fill_watermark &&
+     fill.source_watermark <= GET_LOG_END(self) ->
+     STORE.fill_watermark = fill.source_watermark
+  :: else
+  fi;
+  fill.source_watermark = 0;
   STORE.fill_fence = fill.number;
   STORE.fill_progress = fill.sequences;
   fill.version = 0;
@@ -514,6 +537,7 @@ inline delete_copy() {
   STORE.watermark = 0; STORE.tail_value = 0; STORE.version = 0; STORE.value = 0;
   STORE.fill_fence = release_number;
   STORE.fill_progress = 0;
+  STORE.fill_watermark = 0;
   release_number = 0;
   release_process = 0
 }
@@ -537,7 +561,7 @@ inline take_image() {
   STORE.promise = ORIGINAL.promise; STORE.watermark = ORIGINAL.watermark;
   STORE.tail_value = ORIGINAL.tail_value; STORE.version = ORIGINAL.version;
   STORE.value = ORIGINAL.value; STORE.fill_fence = ORIGINAL.fill_fence;
-  STORE.fill_progress = ORIGINAL.fill_progress
+  STORE.fill_progress = ORIGINAL.fill_progress; STORE.fill_watermark = ORIGINAL.fill_watermark
 }
 
 inline lose_disk() {
@@ -583,7 +607,9 @@ end:
      }
   :: d_step {
        fill.is_chunk_in_flight && fill.target == DISK && IS_RUNNING(self) &&
-       fill.number >= STORE.fill_fence ->
+       fill.number >= STORE.fill_fence &&
+       !(HAS_RULE(SHORT_MEMBER_REFUSES_FILL) && SELF.is_restarted && IS_MEMBER(DISK) &&
+         GET_LOG_END(self) < fill.source_watermark) ->
        store_chunk()
      }
   :: d_step {
@@ -652,12 +678,14 @@ end:
   od
 }
 
-/* A retained copy drops its tail above keep_through. */
+/* A retained copy drops its tail above keep_through, unless its check finds that it has diverged. */
+#define KEEPS_TAIL(disk) \
+  (IS_MEMBER(disk) || GET_LOG_END(disk) <= records[disk].keep_through || \
+   (records[disk].watermark_limit != 0 && HAS_DIVERGED_FILL(disk, disk)))
 #define IS_HOLDER(disk) \
   (IS_INTACT(disk) && records[disk].coverage != 0 && \
    (stores[disk].value >= acknowledged_value || \
-    (stores[disk].tail_value >= acknowledged_value && \
-     (IS_MEMBER(disk) || GET_LOG_END(disk) <= records[disk].keep_through))))
+    (stores[disk].tail_value >= acknowledged_value && KEEPS_TAIL(disk))))
 
 /* The acknowledged value, or a later one, is on two disks, of which at most one is faulty. */
 proctype check_durability() {

@@ -40,6 +40,7 @@ void copy_local_fields(const proto::VolumeView& source, proto::VolumeView& desti
   destination.set_has_parent_blocks(source.has_parent_blocks());
   destination.set_is_former_clone(source.is_former_clone());
   destination.set_parent_resume_block(source.parent_resume_block());
+  destination.set_fill_watermark(source.fill_watermark());
 }
 
 // Whether `copy` must have evidence of the parent's blocks. Under the first 0.2.0 release any later
@@ -71,6 +72,7 @@ void store_view(Store& store, const proto::VolumeView& view) {
   if (Epoch{view.epoch()} == copy->promise && is_complete_member(view, store.get_disk_id())) {
     record.clear_skipped_ranges();
     record.clear_filled_ranges();
+    if (record.fill_watermark() <= copy->watermark) record.clear_fill_watermark();
   }
   store_record(store, record);
 }
@@ -123,6 +125,23 @@ void store_parent_progress(Store& store, VolumeId volume, const SequenceRanges& 
   record.set_volume(to_integer(volume));
   record.set_parent_resume_block(copy->fill_progress.next_block);
   store_record(store, record);
+}
+
+void store_fill_watermark(Store& store, VolumeId volume, Sequence source_watermark) {
+  const CopyState* copy = store.find_copy(volume);
+  // Only a member has those entries. Any other target is released before a vouch takes effect.
+  if (copy == nullptr || source_watermark <= copy->watermark ||
+      source_watermark > copy->get_last_sequence()) {
+    return;
+  }
+  proto::VolumeView record = decode_record(*copy);
+  record.set_volume(to_integer(volume));
+  record.set_fill_watermark(std::max(record.fill_watermark(), source_watermark));
+  store_record(store, record);
+}
+
+Sequence load_applied_sequence(const CopyState& copy) {
+  return std::max(copy.watermark, decode_record(copy).fill_watermark());
 }
 
 uint64_t load_resume_block(const CopyState& copy, const SequenceRanges& ranges) {

@@ -30,6 +30,11 @@ void store_finished_fill(Store& store, VolumeId volume);
 // Call it before a fill of `ranges` stores its progress, which may replace that of the parent's
 // copy.
 void store_parent_progress(Store& store, VolumeId volume, const SequenceRanges& ranges);
+// Call it before a fill stores a chunk. The copy then depends on the log through
+// `source_watermark`, because it lacks the earlier versions of the blocks that those entries wrote.
+void store_fill_watermark(Store& store, VolumeId volume, Sequence source_watermark);
+// The sequence through which the copy's blocks reflect the log, by its own watermark or by a fill.
+Sequence load_applied_sequence(const CopyState& copy);
 // The first block that the copy may lack of a fill of `ranges`.
 uint64_t load_resume_block(const CopyState& copy, const SequenceRanges& ranges);
 // The ranges of the fills that have finished since a view last showed the copy as complete.

@@ -38,6 +38,9 @@ struct FillData {
   uint32_t range_count = 0;
   // See FlowRate. It selects the class in the target's DiskScheduler.
   uint32_t is_rebuild = 0;
+  // The frame omits each block that an entry through this sequence has overwritten. 0 in the copy
+  // of a parent.
+  Sequence source_watermark = 0;
 };
 
 struct FillReply {

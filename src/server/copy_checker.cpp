@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "replication/copy_record.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -22,7 +23,7 @@ void CopyChecker::check_copy(proto::CopyCheck check, uint64_t first_block) {
   const VolumeId volume{check.volume()};
   const CopyState* copy = host_.get_store().find_copy(volume);
   check.set_is_missing(copy == nullptr || !copy->exists);
-  check.set_has_diverged(copy != nullptr && copy->watermark > check.limit());
+  check.set_has_diverged(copy != nullptr && load_applied_sequence(*copy) > check.limit());
   // A prepare can have lowered the watermark. The entries that were applied are then in the tail.
   if (copy == nullptr || !copy->exists || check.has_diverged() ||
       copy->get_last_sequence() <= check.limit() ||

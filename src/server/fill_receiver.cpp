@@ -120,6 +120,16 @@ class FillReceiver::Source final : private Connection::Handler {
     return request;
   }
 
+  // A member's log has every committed entry, unless its disk is old or its copy is truncated.
+  bool exceeds_restarted_log(const FillData& header) const {
+    const auto& replicas = owner_.replicas_.get_replicas();
+    const auto replica = replicas.find(header.volume);
+    const CopyState* copy = store_.find_copy(header.volume);
+    return replica != replicas.end() && replica->second.is_member() &&
+           replica->second.is_restarted() && copy != nullptr &&
+           copy->get_last_sequence() < header.source_watermark;
+  }
+
   // Returns false if the disk cannot take the data yet.
   bool try_apply(Request& request) {
     const FillData& header = request.header;
@@ -131,7 +141,7 @@ class FillReceiver::Source final : private Connection::Handler {
     const bool is_fill_open = fill != open_fills_.end() && fill->second.number == header.number;
     flow_.set_class(get_fill_class(header.is_rebuild != 0));
     if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK ||
-        (!request.is_open && !is_fill_open) ||
+        (!request.is_open && !is_fill_open) || exceeds_restarted_log(header) ||
         !owner_.replicas_.clear_unrecorded_copy(header.volume, request.restore_point)) {
       // The controller plans the fill again.
     } else if (request.is_open) {

@@ -1,6 +1,7 @@
 #include "server/fill_receiver.h"
 
 #include "replication/wire_codec.h"
+#include "server/copy_checker.h"
 #include "server/testing/mock_host.h"
 #include "storage/testing/store_fixture.h"
 
@@ -12,6 +13,7 @@ class FillReceiverTest : public storage::StoreTestBase {
  protected:
   static constexpr Epoch kNumber{5};
   static constexpr Sequence kSnapshot = 2;
+  static constexpr Sequence kStartSequence = kSnapshot + 1;
 
   FillReceiverTest() {
     ON_CALL(replica_host_, get_runtime).WillByDefault(testing::ReturnRef(host));
@@ -35,17 +37,44 @@ class FillReceiverTest : public storage::StoreTestBase {
   }
 
   // Returns whether the frame was stored.
-  bool send_version(Sequence version, uint64_t next_block) {
+  bool send_version(Sequence version, uint64_t next_block, Sequence source_watermark = 0) {
     reply_.reset();
     const Extent extent{ExtentKind::kData, 0, 1, version, storage::make_data(0, 1, version)};
-    channel_->send(FillData{kVolume, kNumber, 0, next_block, /*range_count=*/1},
-                   encode_fill_payload(ranges_, {extent}, {{kSnapshot}, kSnapshot}));
+    channel_->send(
+        FillData{kVolume, kNumber, 0, next_block, /*range_count=*/1, 0, source_watermark},
+        encode_fill_payload(ranges_, {extent}, {{kSnapshot}, kSnapshot}));
     wait_until([this] { return reply_.has_value(); });
     return reply_.value().is_refused == 0;
   }
 
   bool send_first_frame() { return send_version(kSnapshot - 1, /*next_block=*/0); }
   bool send_last_frame() { return send_version(kSnapshot + 1, /*next_block=*/1); }
+
+  // Makes the target a restarted buddy whose log ends at kStartSequence.
+  void become_member() {
+    store->accept_prepare(kVolume, {.epoch = Epoch{4}, .start_sequence = kStartSequence});
+    proto::ControllerMessage message;
+    proto::VolumeView& view = *message.add_views();
+    view.set_volume(to_integer(kVolume));
+    view.set_epoch(4);
+    view.set_buddy(to_integer(store->get_disk_id()));
+    replicas_.handle_controller_message(message);
+  }
+
+  bool has_diverged(Sequence limit) {
+    CopyChecker checker(replica_host_, "store");
+    proto::CopyCheck check;
+    check.set_volume(to_integer(kVolume));
+    check.set_limit(limit);
+    control_batch_.Clear();
+    ON_CALL(replica_host_, get_control_session).WillByDefault(testing::Return(1));
+    checker.check_copy(check);
+    wait_until([&] {
+      checker.send_durable_results();
+      return !control_batch_.checked_copies().empty();
+    });
+    return control_batch_.checked_copies(0).has_diverged();
+  }
 
   proto::ServerCondition condition{};
 
@@ -89,6 +118,23 @@ TEST_F(FillReceiverTest, ReleaseAndPrepareBetweenTwoFramesEndTheFill) {
   store->accept_prepare(kVolume, {.epoch = Epoch{7}, .start_sequence = kSnapshot + 1});
   EXPECT_FALSE(send_last_frame());
   EXPECT_EQ(open_fill(Epoch{8}), 0);
+}
+
+TEST_F(FillReceiverTest, CopyHasDivergedIfItsFillDependsOnALostEntry) {
+  become_member();
+  store->append_entry(kVolume,
+                      {.sequence = kStartSequence + 1, .kind = EntryKind::kZero, .block_count = 1});
+  open_fill(kNumber);
+  ASSERT_TRUE(send_version(kStartSequence, /*next_block=*/1, kStartSequence + 1));
+  EXPECT_FALSE(has_diverged(kStartSequence + 1));
+  EXPECT_TRUE(has_diverged(kStartSequence));
+}
+
+TEST_F(FillReceiverTest, RestartedMemberRefusesAFillThatDependsOnEntriesBeyondItsLog) {
+  become_member();
+  open_fill(kNumber);
+  EXPECT_TRUE(send_version(kStartSequence, /*next_block=*/0, kStartSequence));
+  EXPECT_FALSE(send_version(kStartSequence, /*next_block=*/1, kStartSequence + 1));
 }
 
 }  // namespace

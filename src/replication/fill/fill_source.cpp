@@ -192,6 +192,8 @@ void FillSource::set_chunk(uint64_t max_data_bytes) {
                  encode_fill_payload(ranges_, extents, snapshots),
                  data_bytes,
                  max_data_bytes};
+  if (!parent_snapshot_)
+    chunk_->header.source_watermark = host_.get_store().find_copy(volume_)->watermark;
   on_chunk_ready_();
 }
 

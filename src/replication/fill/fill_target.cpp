@@ -30,6 +30,7 @@ bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload pay
     return false;
   store_finished_fill(store, header.volume);
   store_parent_progress(store, header.volume, payload.ranges);
+  store_fill_watermark(store, header.volume, header.source_watermark);
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(payload.extents);
   if (!damaged.empty() && !is_bug_seeded("fill_target_ignores_damage_markers")) {
     // Creates the copy, so that the damage is recorded before the progress that includes it.
