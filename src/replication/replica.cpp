@@ -43,11 +43,12 @@ Role* Replica::find_role(const PeerLink& link, Epoch epoch) {
                                                                                      : nullptr;
 }
 
-Replica::Replica(ReplicaHost& host, VolumeId volume)
+Replica::Replica(ReplicaHost& host, VolumeId volume, AttemptLimiter& attempt_limiter)
     : host_(host),
       volume_(volume),
       disk_(host.get_store().get_disk_id()),
-      requester_(host, volume),
+      attempt_permit_(attempt_limiter, [this] { schedule_poll(host_.get_runtime().get_time()); }),
+      requester_(host, volume, &attempt_permit_),
       holder_priority_(host, volume) {}
 
 bool Replica::is_disposable() const {
@@ -65,6 +66,7 @@ void Replica::handle_request(PendingRequest request) {
     if (starts_stall) poll();
     return;
   }
+  attempt_permit_.prioritize();
   auto* proposal = find_role<Proposal>();
   if (proposal != nullptr && proposal->try_hold_request(request)) return;
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
@@ -123,6 +125,8 @@ void Replica::poll() {
                                                              delay_report(demand))) {
     schedule_poll(*retry_time);
   }
+  if (!requester_.has_attempt()) attempt_permit_.release();
+  if (demand == Demand::kWaiting) attempt_permit_.prioritize();
 }
 
 void Replica::end_role() {

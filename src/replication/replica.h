@@ -25,7 +25,7 @@ namespace buddy {
 //   link, so a lost or repeated event changes only the timing.
 class Replica {
  public:
-  Replica(ReplicaHost& host, VolumeId volume);
+  Replica(ReplicaHost& host, VolumeId volume, AttemptLimiter& attempt_limiter);
 
   const VolumeView& get_view() const { return view_; }
   bool is_member() const { return view_.has_member(disk_); }
@@ -131,6 +131,7 @@ class Replica {
 
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 
+  AttemptLimiter::Permit attempt_permit_;  // Held from a report to the end of its proposal.
   GrantRequester requester_;
   HolderPriority holder_priority_;
   std::unique_ptr<ReceivedGrant> waiting_grant_;      // For the first echo of the candidate.

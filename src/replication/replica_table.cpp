@@ -180,7 +180,7 @@ void ReplicaTable::notify_when_writable(VolumeId volume) {
 }
 
 Replica& ReplicaTable::get_replica(VolumeId volume) {
-  return replicas_.try_emplace(volume, host_, volume).first->second;
+  return replicas_.try_emplace(volume, host_, volume, attempt_limiter_).first->second;
 }
 
 void ReplicaTable::notify_replica(VolumeId volume) {

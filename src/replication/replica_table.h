@@ -42,6 +42,7 @@ class ReplicaTable {
   bool deliver_message(PeerLink& link, const Frame& frame);
 
   ReplicaHost& host_;
+  AttemptLimiter attempt_limiter_;
   std::map<VolumeId, Replica> replicas_;
   std::vector<std::shared_ptr<PeerLink>> probed_links_;
   MonotonicTime probe_end_time_{};

@@ -42,6 +42,7 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   if (attempt_ == 0) {
     const bool has_changed = report != sent_report_ && !is_bug_seeded("refusal_delays_new_report");
     if (now < next_send_time_ && !has_changed) return next_send_time_;
+    if (permit_ != nullptr && !permit_->try_acquire()) return std::nullopt;
     attempt_ = runtime.generate_random() | 1;
     sent_session_ = 0;
   }

@@ -6,6 +6,7 @@
 
 #include "replication/control_sender.h"
 #include "replication/peer_link.h"
+#include "replication/reconfiguration/attempt_limiter.h"
 #include "rpc/pair_report.h"
 
 namespace buddy {
@@ -17,7 +18,9 @@ enum class Demand { kUnknown, kNone, kWaiting };
 // at a time, repeated under the same attempt number until it is answered.
 class GrantRequester {
  public:
-  GrantRequester(ControlSender& host, VolumeId volume) : host_(host), volume_(volume) {}
+  // Each attempt acquires `permit`, unless that is null. The caller releases it.
+  GrantRequester(ControlSender& host, VolumeId volume, AttemptLimiter::Permit* permit = nullptr)
+      : host_(host), volume_(volume), permit_(permit) {}
 
   // Call it at each poll. It measures the age of `report`, unless that has no fault of its own.
   // No attempt starts before `min_send_time`. Returns when the next one may, if that is in the
@@ -25,6 +28,7 @@ class GrantRequester {
   std::optional<MonotonicTime> send_request_if_due(
       PairReport report, Epoch known_epoch, Demand demand,
       MonotonicTime min_send_time = MonotonicTime::min());
+  bool has_attempt() const { return attempt_ != 0; }
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
   // Ends the attempt, and starts none for `delay` unless the report changes.
@@ -53,6 +57,7 @@ class GrantRequester {
 
   ControlSender& host_;
   const VolumeId volume_;
+  AttemptLimiter::Permit* const permit_;
   // The latest report and the latest sent one, without their ages.
   PairReport report_;
   PairReport sent_report_;
