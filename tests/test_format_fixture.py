@@ -73,3 +73,14 @@ def test_released_formats_open_with_their_data(create_cluster, archive):
     for name in volumes:
         cluster.write_volume(name, SECTOR)
         assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+
+
+def test_capacity_cannot_be_lowered_below_the_reservations_during_an_upgrade(create_cluster):
+    cluster = create_cluster("--servers", SERVER_COUNT, "--capacity", "128M", "--no-start")
+    subprocess.run(["tar", "--extract", "--directory", cluster.directory,
+                    "--file", REPOSITORY / "tests/fixtures/store-version-3.tar.xz"], check=True)
+    cluster.run("cluster", "start", "--dir", cluster.directory, *cluster.get_processes("server"),
+                check=False)
+    wait_until(lambda: any("its volumes have reserved" in path.read_text()
+                           for path in cluster.directory.glob("logs/server-*.log")),
+               "a start is refused", 30)

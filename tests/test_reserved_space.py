@@ -2,6 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 from harness import BUDDY, KIB, MIB, wait_until
 from timed_export import TimedExport
@@ -102,6 +103,19 @@ def test_raised_loop_count_leaves_reserved_space(create_cluster):
         path.write_text(one_loop_text)
         cluster.up()
     assert_overwrites_succeed(cluster, names, 4 * KIB)
+
+
+def test_lowered_capacity_is_refused_after_a_planned_stop(create_cluster):
+    cluster = create_cluster("--servers", 3, "--capacity", "512M")
+    server = cluster.create_volume("disk", "160M")["buddy"]
+    cluster.write_volume("disk", b"a" * MIB)
+    cluster.stop(server)
+    assert server not in (cluster.get_volume("disk")[role] for role in ("primary", "buddy"))
+    path, line = cluster.directory / "topology.toml", f'name = "{server}"\n'
+    path.write_text(path.read_text().replace(line, line + 'capacity = "128M"\n'))
+    cluster.run("cluster", "start", "--dir", cluster.directory, server, check=False)
+    log_file = Path(cluster.get_processes()[server]["log_file"])
+    wait_until(lambda: "have reserved 160 MiB" in log_file.read_text(), "the start is refused", 30)
 
 
 def test_rebuild_uses_the_disk_of_a_partial_copy(create_cluster):
