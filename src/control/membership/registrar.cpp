@@ -255,6 +255,8 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
           "start it with its previous disk or wait for their other copies; a forced removal "
           "discards its copies"));
       retire_disk(old_disk, {}, "another disk has registered under its name");
+      // Unlike a quarantined store, it may be intact, and have volumes that a restore lacks.
+      retired_loops_.erase({description.name(), description.loop_index()});
     }
     if (server->second.mode == proto::MODE_REMOVED) {
       set_server_mode(server->second, proto::MODE_ACTIVE, {});

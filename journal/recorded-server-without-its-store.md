@@ -1,0 +1,11 @@
+# A server of the backup satisfied a restore without its store
+
+**Found by** the model that tested the operator's tools. Both servers of a later clone ran with empty data directories.
+`control confirm` and `snapshot delete` succeeded, and the clone lost its inherited data.
+
+**Cause.** A new store was accepted if this leader had retired its predecessor. That was meant for a quarantined store, but
+the new store's own registration also retires the recorded disk.
+
+**Fix.** That retirement does not count. The server needs its store or `--lost`.
+
+**Test.** `test_restore_waits_for_the_store_of_a_recorded_server`.
