@@ -6,14 +6,11 @@ import nbd
 import pytest
 
 from harness import MIB
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import get_reconnecting_options, start_qemu_io
 from test_damage import BLOCK_BYTES, corrupt_block, get_store
 
 
-@pytest.mark.parametrize("length_bytes", [
-    BLOCK_BYTES,
-    pytest.param(2560, marks=known_bug("a write up to the volume's end is merged with its block"))])
+@pytest.mark.parametrize("length_bytes", [BLOCK_BYTES, 2560])
 def test_overwrite_repairs_a_damaged_last_block(create_cluster, length_bytes):
     cluster = create_cluster("--servers", 2)
     cluster.run("settings", "set", "scrub_bytes_per_second=0")
@@ -28,6 +25,5 @@ def test_overwrite_repairs_a_damaged_last_block(create_cluster, length_bytes):
 
     with start_qemu_io(get_reconnecting_options(cluster.socket, "disk")) as guest:
         output = guest.run(f"write -P 1 {MIB} {length_bytes}")
-    with check_known_bug():
-        assert "wrote" in output
+    assert "wrote" in output
     assert cluster.read_volume("disk", length_bytes, MIB) == b"\x01" * length_bytes

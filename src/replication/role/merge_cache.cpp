@@ -36,6 +36,7 @@ void MergeCache::release(const ClientRequest& write) {
 
 std::optional<ReplyStatus> MergeCache::get_status(const ClientRequest& write) const {
   for (const uint64_t block : list_partial_blocks(write)) {
+    if (replaces_lost_block(write, block)) continue;
     if (const auto status = bases_.at(block).status; status != ReplyStatus::kOk) return status;
   }
   return ReplyStatus::kOk;
@@ -47,7 +48,7 @@ Buffer MergeCache::merge(const ClientRequest& write, Buffer data) const {
   const BlockRange range = get_block_range(write);
   Buffer merged = Buffer::allocate(range.block_count * kBlockBytes);
   for (const uint64_t block : partial_blocks) {
-    if (is_bug_seeded("partial_write_is_not_merged")) {
+    if (replaces_lost_block(write, block) || is_bug_seeded("partial_write_is_not_merged")) {
       std::fill_n(merged.data() + (block - range.first_block) * kBlockBytes, kBlockBytes,
                   std::byte{});
       continue;
@@ -57,6 +58,13 @@ Buffer MergeCache::merge(const ClientRequest& write, Buffer data) const {
   }
   copy_bytes(data.span(), merged.data() + write.offset_bytes % kBlockBytes);
   return merged;
+}
+
+bool MergeCache::replaces_lost_block(const ClientRequest& write, uint64_t block) const {
+  const std::optional<ReplyStatus> status = bases_.at(block).status;
+  return (status == ReplyStatus::kDamaged || status == ReplyStatus::kDamagedOnReachableCopies) &&
+         write.offset_bytes <= block * kBlockBytes &&
+         write.offset_bytes + write.length_bytes == reader_.get_size_bytes();
 }
 
 void MergeCache::apply_entry(const LogEntry& entry) {

@@ -37,6 +37,8 @@ class MergeCache {
   };
 
   static void set_content(Base& base, uint64_t block, const LogEntry& entry);
+  // Whether `block` is lost, and `write` covers all of it that lies within the volume.
+  bool replaces_lost_block(const ClientRequest& write, uint64_t block) const;
   void load_base(uint64_t block, Base& base);
 
   VolumeReader& reader_;
