@@ -71,3 +71,10 @@ shortened its timeouts, and `KillOfRecentlySlowLeaderStallsAReconfigurationBrief
 
 **Cost:** for 2 s longer after the loss of a tenth of the servers, a leader that pauses for 175 ms is replaced.
 **Test:** also `FailureOfPrimaryAndLeaderFitsInTheWorstPhasesAfterATakeover`. The margin is only 45 ms.
+
+## A paused server after a long delay
+
+**Open.** `StallGoalTest.PausedServerIsReplacedQuicklyAfterALongDelay` stalls for 806 ms, because a timeout remembers a delay for 30 to 60 s.
+With a memory of 4 to 8 s, that test and the other simulator tests passed, and links with 0.5% and 5% loss caused no more failovers in 20 seeds.
+It was not kept. The miss would remain within those seconds, and a server that pauses less often would probably lose its roles at each pause,
+which was not measured.
