@@ -71,7 +71,7 @@ enum class Operation : uint32_t {
   // Tells the buddy the Health of the client's path to the primary in `flags`, and for how many
   // milliseconds that has lasted in `length_bytes`. `offset_bytes` is the oldest request's age in
   // milliseconds. The buddy reports to the controller, and replies kOk with its epoch if it already
-  // is the primary.
+  // is the primary. A client that cannot reach the buddy tells the primary that age instead.
   kHandover,
 
   // The next three need no attachment. The reply's payload is an AttachmentReport.
