@@ -1,13 +1,10 @@
 """A drain's copy resumes after a restart of its source."""
 
 from harness import MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 VOLUME_BYTES = 16 * MIB
 
 
-@known_bug("a new epoch changes the fill's range, which discards its progress",
-           is_intermittent=True)
 def test_drain_keeps_its_progress_when_a_member_restarts(create_cluster):
     cluster = create_cluster("--servers", 3)
     volume = cluster.create_volume("disk", VOLUME_BYTES)
@@ -24,6 +21,4 @@ def test_drain_keeps_its_progress_when_a_member_restarts(create_cluster):
     cluster.kill(volume["primary"], volume["buddy"])
     cluster.start(volume["primary"], volume["buddy"])
     cluster.run("server-admin", "drain", volume["buddy"])
-    copied_bytes = get_copied_bytes()
-    with check_known_bug():
-        assert copied_bytes < 1.25 * VOLUME_BYTES
+    assert get_copied_bytes() < 1.25 * VOLUME_BYTES

@@ -207,6 +207,9 @@ std::optional<CopyOperations::Fill> CopyOperations::check_history_fill(const Vol
       !volume.find_copy(plan.source)->coverage.contains(fill.ranges)) {
     return {};
   }
+  const Copy& target = *volume.find_copy(plan.target);
+  if (target.has_unfinished_precopy() && fill.ranges.contains(target.precopy_through))
+    fill.ranges = fill.ranges.intersect({{0, target.precopy_through}});
   return fill;
 }
 

@@ -96,7 +96,7 @@ class RecoveryContext {
   // Numbers and sends a FillOrder, completing keep_through. It
   // replaces, without an event, a running fill of the same volume and target. Returns 0 if the plan
   // is invalid, the source has no session, or either copy is being released. The core records the
-  // result. A fill survives reconfigurations.
+  // result. A fill survives reconfigurations, and may end at the target's Copy::precopy_through.
   virtual Epoch start_fill(const FillPlan& plan) = 0;
   // The members of this clone, primary first, that have received its parent's blocks in the current
   // epoch. The core ends the dependency when the buddy's fill finishes and no other copy exists.

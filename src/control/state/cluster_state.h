@@ -36,6 +36,13 @@ struct Copy {
   bool is_reserved = false;
   // Only in a volume from decode_volume. Putting that volume moves it to Disk::watermark_limits.
   std::optional<Sequence> restored_watermark_limit;
+  // The start_sequence at which a pre-copy's gap ended before a new configuration extended it, or
+  // 0. The target resumes only an equal range, so fills end here until `coverage` contains it.
+  Sequence precopy_through = 0;
+
+  bool has_unfinished_precopy() const {
+    return precopy_through != 0 && !coverage.contains(precopy_through);
+  }
 };
 
 struct Volume {

@@ -66,6 +66,15 @@ TEST(ControlLogFormatTest, SnapshotLoadsWithoutLoss) {
   EXPECT_EQ(volume.find_copy(DiskId{12})->coverage, (SequenceRanges{{10, 20}, {50, kMaxSequence}}));
 }
 
+TEST(ControlLogFormatTest, SnapshotKeepsTheEndOfAnUnfinishedPrecopy) {
+  StateMachine machine = apply_sample_log();
+  ASSERT_TRUE(machine.apply_record(parse_record(R"(format_version: 1 term: 2 previous_nonce: 8
+      entries <put_volume <id: 9 specification <name: 'x'> buddy: 1
+                           copies <disk: 2 is_reserved: true precopy_through: 7>>>)")));
+  const StateMachine loaded = load_snapshot(encode_snapshot(machine.get_state())).value();
+  EXPECT_EQ(loaded.get_state().volumes.find(VolumeId{9})->copies.back().precopy_through, 7);
+}
+
 TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
   proto::LogRecord record = parse_record(R"(format_version: 1 term: 2 previous_nonce: 8
       entries <record_saved_tail: 5>

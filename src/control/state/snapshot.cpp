@@ -92,6 +92,7 @@ proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume
     encode_ranges(copy.coverage, *copy_entry->mutable_coverage());
     copy_entry->set_keep_through(copy.keep_through);
     copy_entry->set_is_reserved(copy.is_reserved);
+    copy_entry->set_precopy_through(copy.precopy_through);
     if (copy.restored_watermark_limit)
       copy_entry->set_watermark_limit(*copy.restored_watermark_limit);
   }

@@ -47,6 +47,15 @@ void end_membership(Copy& copy, Sequence start_sequence) {
   copy.keep_through = start_sequence;
 }
 
+// Call it before volume.start_sequence changes.
+void record_unfinished_precopies(Volume& volume) {
+  for (Copy& copy : volume.copies) {
+    const bool is_precopy = !volume.is_member(copy.disk) && copy.keep_through == 0;
+    if (is_precopy && copy.is_reserved && !copy.has_unfinished_precopy())
+      copy.precopy_through = volume.start_sequence;
+  }
+}
+
 auto make_disk_index_error(uint64_t volume) {
   return make_error(ErrorCode::kDamaged, "an entry for volume {} names an unknown disk", volume);
 }
@@ -252,6 +261,7 @@ Result<> StateMachine::apply_commits(const proto::CommitBatch& batch) {
 void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& primary, Disk& buddy,
                                         Sequence start_sequence) {
   const DiskId replaced = volume.get_other_member(primary.id);
+  record_unfinished_precopies(volume);
   erase_lost_copy(volume, buddy.id);
   store_limit(primary, volume.id, std::nullopt);
   store_limit(buddy, volume.id, std::nullopt);
@@ -351,8 +361,11 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   for (const proto::CopyEntry& copy_entry : entry.copies()) {
     Disk* disk = find_disk(copy_entry.disk());
     if (disk == nullptr) return make_disk_index_error(entry.id());
-    const Copy copy{disk->id, decode_ranges(copy_entry.coverage()), copy_entry.keep_through(),
-                    copy_entry.is_reserved()};
+    const Copy copy{.disk = disk->id,
+                    .coverage = decode_ranges(copy_entry.coverage()),
+                    .keep_through = copy_entry.keep_through(),
+                    .is_reserved = copy_entry.is_reserved(),
+                    .precopy_through = copy_entry.precopy_through()};
     if (copy_entry.has_watermark_limit()) store_limit(*disk, id, copy_entry.watermark_limit());
     disk->is_lost ? add_lost_copy(volume, copy) : put_copy(volume, copy);
   }
@@ -611,6 +624,7 @@ void StateMachine::put_copy(Volume& volume, const Copy& copy) {
   Copy& record = get_or_add_copy(volume, disk);
   record.coverage = copy.coverage;
   record.keep_through = copy.keep_through;
+  record.precopy_through = copy.precopy_through;
   if (copy.is_reserved) reserve_copy(volume, record, disk);
 }
 
