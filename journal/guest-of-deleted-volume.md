@@ -30,7 +30,10 @@ over a name's lifetime, each new volume of that name refused every untagged proc
 in place of marking them. The key of a process that still runs at the deletion stays until `forget-clients`.
 
 Tags still accumulate, so 1,025 of them without `DISC` over a name's lifetime refuse every tag until `forget-clients`. Nothing shows
-that a tag's guest has ended, and a bounded set that dropped one would let that guest write the new volume. No fix was attempted.
+that a tag's guest has ended, and a bounded set that dropped one would let that guest write the new volume.
+No bounded set avoids this: one that never loses a key needs bits for each key, or else includes nearly every new one. A larger set only
+moves the limit, and every view carries it. An expiry would admit a guest that was paused for longer. The refusal no longer
+recommends an unused tag.
 `test_new_tag_opens_a_volume_whose_name_has_had_many_tags` is the expected failure.
 
 ## Test

@@ -10,13 +10,13 @@ zeros. A claim waits for every submitted modification, and throttled I/O is sent
 stays in the connection's queue, so overlapping requests keep their order. The window counts stored zeros, and also applies to
 commands that have accumulated in that queue.
 
-**Cost.** The connection's later commands wait for the last part. Each part counts toward an IOPS limit.
+**Cost.** The connection's later writes wait for the last part. Each part counts toward an IOPS limit.
 
 **Rejected on paper.** Letting the claim overtake would move the wait to the reader's first read, and would not help a
 handover's attach.
 
-**Still open.** A read is not split, so it delays the I/O of the volume's other connections by up to 32 MiB at the limit. It
-delays no open.
+**Reads.** The first fix did not split a read, which delayed the volume's other connections by up to 32 MiB at the limit. Reads now run
+in parts too, and the gateway replies after the last one, so a paused reader blocks no writer. A read's whole rest counts toward its
+connection's window. Counting only the part would let a deep queue of reads arrive, and a guest's overlapping write wait for all of them.
 
-**Tests.** `test_reader_opens_and_reads_during_a_long_modification`, and `NbdTransmissionTest.*Part*`, of which `LongRead*` is
-the expected failure.
+**Tests.** `test_reader_opens_and_reads_during_a_long_modification` and `NbdTransmissionTest.*Part*`.

@@ -17,15 +17,19 @@ tell that from a close. One volume has at most 21 requests of 32 MiB at the defa
 
 - Closing the waiting connection only when another one writes misses a next client on another gateway.
 - One share for all request sizes lets a volume's paused readers block its own guest's small requests.
-- A timeout for unread replies takes the disk from a paused guest that does not reconnect.
+- An unconditional timeout for unread replies takes the disk from a paused guest that does not reconnect.
 - Reading in pieces as the client consumes them either shows later writes, against the arrival order, or lets a paused
   reader block the writer.
 
-**Still open.** Stalled connections of many volumes exhaust the budget: about 30 volumes with one 32 MiB request each, 1,000 with
-1 MiB each, or a few with that many connections in total. Memory is granted before the stall is known, so a fix must
-move buffers to a disk or close connections. Neither was attempted.
+**Second fix.** The paused clients of several volumes still exhausted the budget. While a connection without memory is refused, the
+gateway now closes connections whose client has transferred nothing for 3 s, despite an unread reply or an incomplete payload. It
+stops once the budget has space again, so a paused client is otherwise left alone. One that is closed and does not reconnect
+gets errors. The first version also closed a remote holder, which another writer could then have fenced. That holder is now exempt.
 
-**Tests.** `tests/test_nbd_unread_replies.py` and `MemoryBudgetTest`, each with one expected failure for the open part.
+**Still open.** The requests of unavailable volumes exhaust the budget: about 30 volumes with one 32 MiB request each, or 1,000 with
+1 MiB each. No admission rule prevents that, because a volume's first request looks the same whether or not it will finish. A rule that
+admits the healthy volume's therefore admits all the others'. Taking a write's memory back means moving it to a disk, which
+was not attempted, or closing its connection, which gives that guest the error that `io_timeout` is meant to prevent.
 
-**Rerun.** The original script awaits each reader's reply, which the readers beyond the volume's share no longer get. Without that
-wait, both writes succeed. With readers of 31 volumes, the large write still waits, and the small one after its kill succeeds.
+**Tests.** `tests/test_nbd_unread_replies.py`, `NbdTransmissionTest.Paused*` and `.SlowClient*`, and `MemoryBudgetTest`, which has the
+expected failure.

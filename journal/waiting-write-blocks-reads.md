@@ -22,12 +22,16 @@ their floor, got no buddy, and served nothing. A disk beyond its floor is now th
 The model that tested the gateway found two gaps. A write that overlapped a waiting one was never sent, so it got no refusal and
 still blocked every open through that gateway. Claims now also overtake the I/O that waits for a refused request.
 
-The second gap is open. On a volume with a rate limit, a waiting write fills its connection's rate window, or stays at the head of
-its command queue if it is split, so that connection's reads wait. A fix needs the client to tell the gateway which writes wait, and
-several split commands at once. It was not attempted, for lack of time.
-`test_read_overtakes_a_waiting_write_of_a_limited_volume` is its expected failure.
+The second gap was on a volume with a rate limit. A waiting write filled its connection's rate window, or stayed at the head of
+its command queue if it was split, so that connection's reads waited. Commands that store blocks now have their own window, and the others
+overtake them in the queue unless they conflict. Once that window has made no progress for up to 1 s, the gateway reads further writes into
+the queue, to reach the commands behind them. Reads still wait behind 256 queued writes, or a full buffer.
+
+The first guess was that the client must tell the gateway which writes wait. The lack of completions shows that well enough. Always
+reading ahead would be simpler, but a queued write delays the overlapping reads of other connections.
 
 ## Test
 
-`test_requests_overtake_writes_that_wait_for_spare_space`, `DeferredWriteTest` and
+`test_requests_overtake_writes_that_wait_for_spare_space`, `DeferredWriteTest`,
+`test_read_overtakes_a_waiting_write_of_a_limited_volume`, `NbdTransmissionTest.OnlyCommandsWithoutAConflict*` and
 `test_disk_beyond_its_floor_becomes_the_buddy_of_a_stalled_volume`.

@@ -6,7 +6,6 @@ import pytest
 
 from gateways import Gateway
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_tool, try_write
 
 
@@ -15,8 +14,7 @@ def cluster(create_cluster):
     return create_cluster("--servers", 3)
 
 
-@pytest.mark.parametrize("read_count", [0, pytest.param(8, marks=known_bug(
-    "a connection at its buffer limit notices no close during a split write"))])
+@pytest.mark.parametrize("read_count", [0, 8])
 def test_killed_client_releases_a_limited_volume(cluster, read_count):
     cluster.create_volume("disk", "256M", "--bandwidth", "256K")
     script = ("cookie = h.aio_zero(200 << 20, 0, flags=nbd.CMD_FLAG_NO_HOLE)\n"
@@ -25,6 +23,5 @@ def test_killed_client_releases_a_limited_volume(cluster, read_count):
     with Gateway(cluster) as second:
         with start_tool(sys.executable, "-m", "nbd", "-u", cluster.get_uri("disk"), "-c", script):
             wait_until(lambda: cluster.get_volume("disk")["used_bytes"], "the zeroing runs")
-        with check_known_bug():
-            wait_until(lambda: try_write(second.get_uri("disk"), 0x11), "the next client writes",
-                       timeout_seconds=15 if read_count else 60)
+        wait_until(lambda: try_write(second.get_uri("disk"), 0x11), "the next client writes",
+                   timeout_seconds=15 if read_count else 60)

@@ -7,7 +7,6 @@ import pytest
 
 from gateways import Gateway
 from harness import MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from raw_nbd import COMMAND_READ, COMMAND_WRITE, RawClient
 
 REQUEST_BYTES = 32 * MIB
@@ -38,14 +37,9 @@ def run_write(uri, length_bytes):
                            "-c", f"write 0 {length_bytes}", uri]).returncode
 
 
-@pytest.mark.parametrize("sources", [
-    "", "aa",
-    pytest.param("abc", marks=known_bug("unread replies keep their memory without a timeout"))])
+@pytest.mark.parametrize("sources", ["", "aa", "abc"])
 def test_large_write_succeeds(gateway):
-    status = run_write(gateway.get_uri("disk"), REQUEST_BYTES)
-    assert status in (0, 124), "expected success or a timeout"
-    with check_known_bug():
-        assert status == 0
+    assert run_write(gateway.get_uri("disk"), REQUEST_BYTES) == 0
 
 
 @pytest.mark.parametrize("sources", ["", "aa", "abc"])

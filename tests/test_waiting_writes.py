@@ -1,9 +1,9 @@
 """An outage that exhausts the spare space delays the writes that need it, and nothing else."""
 
 import nbd
+import pytest
 
 from harness import KIB, MIB
-from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 from verified_load import create_volumes
 
@@ -77,15 +77,14 @@ def create_cluster_without_spare_space(create_cluster):
     return cluster, name
 
 
-@known_bug("on a volume with a rate limit, a write that waits for spare space blocks reads")
-def test_read_overtakes_a_waiting_write_of_a_limited_volume(create_cluster):
+@pytest.mark.parametrize("write_bytes", [6 * MIB, 64 * KIB])
+def test_read_overtakes_a_waiting_write_of_a_limited_volume(create_cluster, write_bytes):
     cluster, name = create_cluster_without_spare_space(create_cluster)
     cluster.run("volume", "limit", name, "--bandwidth", "4M")
     export = TimedExport(cluster, name, timeout_seconds=3)
-    start_waiting_writes(export, 6 * MIB, 6 * MIB)
+    start_waiting_writes(export, 6 * MIB, write_bytes)
     data = export.read_data(VOLUME_BYTES - BLOCK_BYTES, BLOCK_BYTES)
-    with check_known_bug():
-        assert data == b"a" * BLOCK_BYTES
+    assert data == b"a" * BLOCK_BYTES
 
 
 def test_requests_overtake_writes_that_wait_for_spare_space(create_cluster):

@@ -46,7 +46,7 @@ class NbdGateway final : public Gateway {
                               context_.exports),
                  MemoryBudget(
                      runtime, options.max_total_buffer_bytes, options.max_connection_buffer_bytes,
-                     options.loop_group != nullptr ? &options.loop_group->buffer_bytes : nullptr),
+                     options.loop_group != nullptr ? &options.loop_group->memory_totals : nullptr),
                  {}},
         stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {}
 

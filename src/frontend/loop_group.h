@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "frontend/memory_budget.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -42,7 +43,7 @@ class LoopGroup {
 
   // Of all loops, for the limits.
   std::atomic<size_t> connection_count = 0;
-  std::atomic<uint64_t> buffer_bytes = 0;
+  MemoryBudget::Totals memory_totals;
 
  protected:
   ~LoopGroup() = default;

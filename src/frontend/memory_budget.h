@@ -24,6 +24,12 @@ class MemoryBudget {
   using VolumeUsageMap = std::map<VolumeId, VolumeUsage>;
 
  public:
+  struct Totals {
+    std::atomic<uint64_t> used_bytes = 0;
+    // The accounts that hold nothing, and whose last reservation was refused.
+    std::atomic<int64_t> starved_account_count = 0;
+  };
+
   class Account {
    public:
     // `on_available` runs from a timer when a refused reservation is worth repeating.
@@ -34,21 +40,32 @@ class MemoryBudget {
 
     [[nodiscard]] bool try_reserve(uint64_t size_bytes);
     void release(uint64_t size_bytes);
+    // Whether it holds at most 1 MiB.
+    bool is_small() const;
+    // Whether an account is starved, and a new account of this volume could not reserve
+    // `max_size_bytes`. Without the latter, the starved account waits only for its own volume's
+    // share.
+    bool is_blocking_others(uint64_t max_size_bytes) const;
 
    private:
     friend class MemoryBudget;
+
+    // Whether a light account may add `size_bytes`, which `new_total_bytes` includes.
+    bool has_headroom(uint64_t size_bytes, uint64_t new_total_bytes, bool stays_small) const;
+    void set_starved(bool is_starved);
 
     MemoryBudget& budget_;
     const VolumeUsageMap::iterator volume_;
     std::function<void()> on_available_;
     uint64_t used_bytes_ = 0;
     bool is_waiting_ = false;
+    bool is_starved_ = false;
   };
 
   // An empty account may exceed account_limit_bytes with one reservation. The budgets of several
-  // threads have one total limit if they have the same `shared_bytes`.
+  // threads have one total limit if they have the same `shared_totals`.
   MemoryBudget(Runtime& runtime, uint64_t total_limit_bytes, uint64_t account_limit_bytes,
-               std::atomic<uint64_t>* shared_bytes = nullptr);
+               Totals* shared_totals = nullptr);
 
   uint64_t get_used_bytes() const { return used_bytes_; }
   bool has_waiting_accounts() const { return !waiting_accounts_.empty(); }
@@ -59,8 +76,8 @@ class MemoryBudget {
   const uint64_t total_limit_bytes_;
   const uint64_t account_limit_bytes_;
   uint64_t used_bytes_ = 0;
-  std::atomic<uint64_t> unshared_bytes_ = 0;
-  std::atomic<uint64_t>& total_bytes_;
+  Totals unshared_totals_;
+  Totals& totals_;
   VolumeUsageMap volumes_;
   std::list<Account*> waiting_accounts_;
   std::unique_ptr<Timer> notification_timer_;

@@ -93,6 +93,9 @@ class Stream {
   virtual bool has_peer_closed() const { return false; }
   // The same for a peer with PeerIdentity::is_process, even if its close has not arrived yet.
   virtual bool has_local_peer_closed() const { return has_peer_closed(); }
+  // Whether the peer is known to receive nothing more, unlike one that has only stopped sending.
+  // TCP shows that only with a reset.
+  virtual bool has_peer_hung_up() const { return false; }
   // Identifies the sender of the first bytes, inside their on_data. May block for some
   // milliseconds.
   virtual PeerIdentity identify_peer() const { return {}; }

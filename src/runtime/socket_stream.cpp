@@ -111,9 +111,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     start_receiving();
   }
 
-  bool has_peer_closed() const {
+  // POLLHUP and POLLERR count with any `events`.
+  bool has_close_event(int16_t events) const {
     if (state_ != State::kConnected) return state_ == State::kClosed;
-    pollfd entry{.fd = socket_.get(), .events = POLLRDHUP, .revents = 0};
+    pollfd entry{.fd = socket_.get(), .events = events, .revents = 0};
     return poll(&entry, 1, 0) > 0;
   }
 
@@ -362,7 +363,8 @@ class SocketStream final : public Stream {
     return measure_tcp_traffic(socket, get_own_address(socket).get_family() == AF_INET6);
   }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
-  bool has_peer_closed() const override { return connection_->has_peer_closed(); }
+  bool has_peer_closed() const override { return connection_->has_close_event(POLLRDHUP); }
+  bool has_peer_hung_up() const override { return connection_->has_close_event(POLLHUP); }
   bool has_local_peer_closed() const override {
     return has_peer_closed() || has_local_tcp_peer_closed(connection_->get_socket());
   }

@@ -197,12 +197,14 @@ Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
   WriteClaim claim = grant.claim;
   for (const ClientRecord& record : grant.records) {
     if (record.state == ClientState::kEvicted) {
-      return make_refusal(
-          Match::kPossible,
-          fmt::format(
-              "that session was one of a deleted volume with this name, or one of too many without "
-              "NBD_CMD_DISC (stop those clients, and run `buddy volume forget-clients {}`)",
-              client_.volume_name));
+      return make_error(
+          ErrorCode::kFenced,
+          "this client cannot be told from an earlier one, whose broken connection to export '{0}' "
+          "cannot resume: "
+          "that session was one of a deleted volume with this name, or one of too many without "
+          "NBD_CMD_DISC; an unused tag may be refused too, so stop those clients, and run `buddy "
+          "volume forget-clients {0}`",
+          client_.volume_name);
     }
     const Match match = is_own(record) ? Match::kCertain : Match::kPossible;
     const bool is_current = record.is_current(info.owner);

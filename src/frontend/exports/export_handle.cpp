@@ -29,6 +29,12 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
   }
 }
 
+bool ExportHandle::needs_connection_to_hold_volume() const {
+  const SessionRecord& record = session_->record;
+  return is_holder() ? !is_client_running(context_.options, record)
+                     : record.may_have_written && may_write();
+}
+
 std::optional<Result<>> ExportHandle::check_write_access() {
   if (is_waiting_) return std::nullopt;
   if (!refusal_) return std::exchange(refusal_, {});
@@ -55,8 +61,7 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   if (std::erase(session_->sockets, &socket_) == 0) return;
   SessionRecord& record = session_->record;
   const bool is_connection_lost = end == ConnectionEnd::kBreak;
-  if (is_connection_lost && socket_.is_aborted() && session_->sockets.empty() && may_write() &&
-      session_->is_last_writer(get_volume().get_info()) &&
+  if (is_connection_lost && socket_.is_aborted() && session_->sockets.empty() && is_holder() &&
       is_client_running(context_.options, record)) {
     session_->is_idle_holder = true;
   }

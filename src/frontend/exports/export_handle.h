@@ -35,6 +35,9 @@ class ExportHandle {
   AttachedVolume& get_volume() const { return *export_->data; }
   // The client must get no further data, because another may have replaced it as the writer.
   bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
+  // The client holds the volume, and could not become an idle holder. If the gateway closed this
+  // connection, another client could therefore fence it.
+  bool needs_connection_to_hold_volume() const;
 
   // The client has sent a command, so it has accepted this connection.
   void confirm_connection() {
@@ -49,6 +52,9 @@ class ExportHandle {
  private:
   void replace_broken_connection();
   bool may_write() const { return session_->may_write(get_volume().get_info()); }
+  bool is_holder() const {
+    return may_write() && session_->is_last_writer(get_volume().get_info());
+  }
   void become_writer();
   void finish_waiting(const Result<>& result);
 

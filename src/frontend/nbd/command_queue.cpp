@@ -23,6 +23,10 @@ bool is_conflict(const NbdCommand& first, const NbdCommand& second) {
 
 }  // namespace
 
+bool is_allocating(const nbd::RequestHeader& command) {
+  return command.command == nbd::kWrite || (command.flags & nbd::kNoHole) != 0;
+}
+
 bool NbdCommand::is_modification() const {
   return header.command == nbd::kWrite || header.command == nbd::kTrim ||
          header.command == nbd::kWriteZeroes;
@@ -61,16 +65,29 @@ void CommandQueue::push(NbdCommand command) {
   entries_.push_back({std::move(command), ++group_->second.last_number});
 }
 
-void CommandQueue::release_commands(const std::function<bool(NbdCommand&)>& try_execute) {
-  while (!entries_.empty() && (is_awaited_ || !has_earlier_conflict(entries_.front()))) {
-    if (entries_.front().command.is_modification() && must_await_abandoned_sockets()) return;
+void CommandQueue::release_commands(
+    const std::function<ExecutionStatus(NbdCommand&)>& try_execute) {
+  // An index above 0 means that the first command is allocating and throttled.
+  for (size_t index = 0; index < entries_.size();) {
+    const auto next = entries_.begin() + index;
+    if (index > 0 && (is_allocating(next->command.header) || has_predecessor(*next))) {
+      ++index;
+      continue;
+    }
+    if (!is_awaited_ && has_earlier_conflict(*next)) return;
+    if (next->command.is_modification() && must_await_abandoned_sockets()) return;
     // The execution may close the socket, which stops this queue.
-    Entry entry = std::move(entries_.front());
-    entries_.pop_front();
+    Entry entry = std::move(*next);
+    entries_.erase(next);
     const uint64_t split_bytes = entry.command.split_bytes;
-    const bool is_executed = try_execute(entry.command);
+    const ExecutionStatus status = try_execute(entry.command);
+    const bool is_executed = status == ExecutionStatus::kExecuted;
     if (is_executed || entry.command.split_bytes != split_bytes) wake_other_queues();
-    if (!is_executed) return entries_.push_front(std::move(entry));
+    if (is_executed || !socket_.is_open()) continue;
+    const bool may_be_overtaken =
+        status == ExecutionStatus::kThrottled && is_allocating(entry.command.header);
+    entries_.insert(entries_.begin() + index++, std::move(entry));
+    if (!may_be_overtaken) return;
   }
 }
 
@@ -80,11 +97,15 @@ void CommandQueue::stop() {
   wake_other_queues();
 }
 
+bool CommandQueue::has_predecessor(const Entry& entry) const {
+  return std::ranges::any_of(entries_, [&](const Entry& other) {
+    return other.number < entry.number && is_conflict(other.command, entry.command);
+  });
+}
+
 bool CommandQueue::has_earlier_conflict(const Entry& entry) const {
   return std::ranges::any_of(group_->second.queues, [&](const CommandQueue* queue) {
-    return queue != this && std::ranges::any_of(queue->entries_, [&](const Entry& other) {
-             return other.number < entry.number && is_conflict(other.command, entry.command);
-           });
+    return queue != this && queue->has_predecessor(entry);
   });
 }
 

@@ -11,7 +11,16 @@
 
 namespace buddy {
 
+// Whether the command stores blocks, for which it may have to await disk space.
+bool is_allocating(const nbd::RequestHeader& command);
+
 struct NbdCommand {
+  struct PartResults {
+    bool is_part_outstanding = false;
+    // The data of a read's finished parts, or the last part's error.
+    Result<BufferList> pieces;
+  };
+
   bool is_modification() const;
   uint64_t get_next_offset_bytes() const { return header.offset_bytes + split_bytes; }
   uint64_t get_remaining_bytes() const { return header.length_bytes - split_bytes; }
@@ -20,6 +29,16 @@ struct NbdCommand {
   Buffer payload;
   // The prefix that has been submitted in parts. The rest keeps its position in the queue.
   uint64_t split_bytes = 0;
+  std::shared_ptr<PartResults> parts;  // Null while split_bytes is 0.
+};
+
+enum class ExecutionStatus {
+  kExecuted,
+  // The connection's later commands wait too.
+  kBlocked,
+  // It waits for the volume's limits. If it is_allocating, the commands that are not overtake it,
+  // unless they conflict. Otherwise as kBlocked.
+  kThrottled,
 };
 
 // The commands that one connection has received and not yet submitted. The queues of one volume
@@ -48,8 +67,8 @@ class CommandQueue {
   // Call it before pushing commands from newly received input.
   void handle_input() { has_checked_peers_ = false; }
   void push(NbdCommand command);
-  // Passes the commands that are due to `try_execute`, until it returns false.
-  void release_commands(const std::function<bool(NbdCommand&)>& try_execute);
+  // Passes the commands that are due to `try_execute`.
+  void release_commands(const std::function<ExecutionStatus(NbdCommand&)>& try_execute);
   // The socket accepts no more input. Discards the commands.
   void stop();
 
@@ -59,6 +78,9 @@ class CommandQueue {
     uint64_t number = 0;
   };
 
+  // Whether this queue has a command that `entry`, of any queue, must follow.
+  bool has_predecessor(const Entry& entry) const;
+  // Whether another queue has one.
   bool has_earlier_conflict(const Entry& entry) const;
   std::vector<CommandQueue*> list_abandoned_queues() const;
   bool must_await_abandoned_sockets();

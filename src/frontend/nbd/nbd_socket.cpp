@@ -17,10 +17,12 @@ NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers)
 }
 
 void NbdSocket::send(Buffer buffer) {
+  queued_bytes_ += buffer.size();
   if (is_open() && !buffer.empty()) stream_->send(std::move(buffer));
 }
 
 void NbdSocket::send_copy(ByteSpan bytes) {
+  queued_bytes_ += bytes.size();
   if (is_open() && !bytes.empty()) stream_->send_copy(bytes);
 }
 
@@ -72,6 +74,7 @@ void NbdSocket::close_with_error(std::string_view reason) {
 }
 
 void NbdSocket::handle_data(ByteSpan bytes) {
+  received_bytes_ += bytes.size();
   if (!std::exchange(has_received_, true)) peer_ = stream_->identify_peer();
   if (peer_.id.empty()) return close_with_error("too many open files to identify the client");
   if (backlog_.empty() && !is_input_stopped_) handlers_.consume_input(bytes);

@@ -63,6 +63,7 @@ class NbdSocket {
   const PeerIdentity& get_peer() const { return peer_; }
   // As in Stream. The socket is open.
   Duration probe_peer() { return stream_->probe_peer(); }
+  bool has_peer_hung_up() const { return stream_->has_peer_hung_up(); }
   bool has_local_peer_closed() const {
     return peer_.is_process && stream_->has_local_peer_closed();
   }
@@ -71,6 +72,10 @@ class NbdSocket {
   // Whether close_with_error has closed the socket while the peer had it open.
   bool is_aborted() const { return is_aborted_; }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
+  // The bytes that have arrived, and those that the operating system has accepted for sending.
+  uint64_t get_transferred_bytes() const {
+    return received_bytes_ + queued_bytes_ - get_unsent_bytes();
+  }
 
  private:
   void handle_data(ByteSpan bytes);
@@ -84,6 +89,8 @@ class NbdSocket {
   bool has_received_ = false;
   std::vector<std::byte> backlog_;
   size_t consumed_backlog_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+  uint64_t queued_bytes_ = 0;
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
   bool has_peer_closed_ = false;

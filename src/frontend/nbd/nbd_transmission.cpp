@@ -14,7 +14,12 @@ constexpr size_t kMaxExtentCount = 8192;
 // On a volume with limits, this bounds how long one connection's commands delay another's.
 constexpr Duration kRateWindowDuration = 250ms;
 constexpr uint64_t kMinPartBytes = 64 * kKiB;
-constexpr Duration kCloseCheckInterval = 1s;
+constexpr Duration kProgressCheckInterval = 500ms;
+constexpr Duration kWindowStallTimeout = 1s;
+// These apply only while other connections are starved of memory. The connections with the most
+// memory close first, which may spare the others.
+constexpr Duration kLargeAccountStallTimeout = 3s;
+constexpr Duration kSmallAccountStallTimeout = 4s;
 
 uint64_t get_data_bytes(const nbd::RequestHeader& command) {
   const bool has_data = (command.command == nbd::kRead || command.command == nbd::kWrite) &&
@@ -52,6 +57,16 @@ std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExpo
   }
 }
 
+// Returns the callback for the rest of a read, which passes all of its data to `callback`.
+AttachedVolume::Callback<BufferList> prepend_parts(const NbdCommand& command,
+                                                   AttachedVolume::Callback<BufferList> callback) {
+  if (command.parts == nullptr) return callback;
+  return [parts = command.parts, callback = std::move(callback)](Result<BufferList> result) {
+    if (result) result->insert(result->begin(), parts->pieces->begin(), parts->pieces->end());
+    callback(std::move(result));
+  };
+}
+
 }  // namespace
 
 NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
@@ -64,13 +79,14 @@ NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
              !negotiated_.is_read_only),
       memory_(context.memory, negotiated_.handle->get_volume().get_info().id,
               [this] { socket_.resume_input(); }),
-      close_check_timer_(context.runtime.create_timer([this] { close_if_abandoned(); })) {}
+      progress_timer_(context.runtime.create_timer([this] { check_progress(); })) {}
 
 void NbdTransmission::consume_input(ByteSpan& input) {
   queue_.handle_input();
   execute_due_commands();
   while (socket_.is_accepting_input() && consume_message(input)) {
   }
+  if (state_ != State::kHeader) schedule_progress_check();
 }
 
 Buffer NbdTransmission::get_missing_payload() const {
@@ -93,19 +109,19 @@ void NbdTransmission::handle_close() {
 bool NbdTransmission::consume_message(ByteSpan& input) {
   if (state_ == State::kHeader && partial_read_.fill_struct(header_, input)) {
     handle_header();
-  } else if (state_ == State::kWaitingForMemory && is_rate_window_full()) {
+  } else if (state_ == State::kWaitingForMemory && must_input_await_rate_window()) {
     is_waiting_for_rate_window_ = true;
     return false;
-  } else if (state_ == State::kWaitingForMemory && try_reserve_memory()) {
+  } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
     if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
     state_ = State::kPayload;
   } else if (state_ == State::kPayload && partial_read_.fill(payload_.span(), input)) {
     state_ = State::kReceived;
   } else if (state_ == State::kReceived && !queue_.is_full()) {
     state_ = State::kHeader;
-    const bool is_first = queue_.is_empty();
+    const bool may_be_due = queue_.is_empty() || !is_allocating(header_);
     queue_.push({header_, std::exchange(payload_, {})});
-    if (is_first) execute_due_commands();
+    if (may_be_due) execute_due_commands();
   } else if (state_ == State::kDisconnecting && queue_.is_empty()) {
     disconnect();
   } else {
@@ -136,65 +152,115 @@ void NbdTransmission::disconnect() {
   if (is_idle()) on_idle_();
 }
 
-bool NbdTransmission::try_reserve_memory() {
-  if (memory_.try_reserve(get_memory_bytes(header_))) return true;
-  if (!close_check_timer_->is_started()) close_check_timer_->start(kCloseCheckInterval);
-  return false;
+void NbdTransmission::schedule_progress_check() {
+  if (!progress_timer_->is_started()) progress_timer_->start(kProgressCheckInterval);
+}
+
+void NbdTransmission::check_progress() {
+  if (allocating_window_.request_count > 0) {
+    allocating_window_.stall_duration += kProgressCheckInterval;
+  }
+  socket_.resume_input();
+  close_if_abandoned();
+  close_if_client_is_stalled();
+  if (socket_.get_unsent_bytes() > 0) schedule_progress_check();
 }
 
 void NbdTransmission::close_if_abandoned() {
-  // Another refusal restarts the timer.
-  socket_.resume_input();
-  if (state_ != State::kWaitingForMemory || !socket_.is_accepting_input()) return;
-  // It may wait for its own memory, and a client that has only stopped sending awaits every reply.
-  if (!is_idle() || !queue_.is_empty() || socket_.get_unsent_bytes() > 0) return;
-  if (socket_.has_peer_closed() || socket_.has_local_peer_closed()) {
-    socket_.close_with_error("the client has closed while its request waited for total_buffer");
+  const bool is_input_blocked = state_ == State::kWaitingForMemory || state_ == State::kReceived;
+  if (!is_input_blocked || !socket_.is_accepting_input()) return;
+  if (!socket_.has_peer_closed() && !socket_.has_local_peer_closed()) return;
+  // A client that has only stopped sending awaits every reply.
+  const bool has_commands = !is_idle() || !queue_.is_empty() || socket_.get_unsent_bytes() > 0;
+  if (has_commands && !socket_.has_peer_hung_up()) {
+    socket_.probe_peer();
+    return;
   }
+  socket_.close_with_error("the client has closed while its request waited for a buffer");
 }
 
-bool NbdTransmission::is_rate_window_full() const {
+void NbdTransmission::close_if_client_is_stalled() {
+  const uint64_t previous_bytes =
+      std::exchange(transferred_bytes_, socket_.get_transferred_bytes());
+  const bool is_stalled = previous_bytes == transferred_bytes_ &&
+                          (state_ == State::kPayload || socket_.get_unsent_bytes() > 0);
+  client_stall_duration_ = is_stalled ? client_stall_duration_ + kProgressCheckInterval : 0s;
+  const Duration timeout =
+      memory_.is_small() ? kSmallAccountStallTimeout : kLargeAccountStallTimeout;
+  if (client_stall_duration_ < timeout || !socket_.is_open() ||
+      negotiated_.handle->needs_connection_to_hold_volume() ||
+      !memory_.is_blocking_others(kCommandOverheadBytes + kMaxNbdPayloadBytes)) {
+    return;
+  }
+  ++counters_.aborted_connection_count;
+  socket_.close_with_error(
+      "the client has stalled in a transfer while other connections wait for total_buffer");
+  // The next stalled connection's check may precede this object's destruction.
+  if (state_ == State::kPayload) memory_.release(get_memory_bytes(header_));
+  release_sent_replies();
+}
+
+NbdTransmission::RateWindow& NbdTransmission::get_rate_window(const nbd::RequestHeader& command) {
+  return is_allocating(command) ? allocating_window_ : other_window_;
+}
+
+bool NbdTransmission::is_rate_window_full(const RateWindow& window) const {
   const VolumeInfo info = negotiated_.handle->get_volume().get_info();
   const auto exceeds_window = [](uint64_t amount, uint64_t rate) {
     return rate != 0 && amount > rate / (1s / kRateWindowDuration);
   };
-  return exceeds_window(commands_.size(), info.max_operations_per_second) ||
-         exceeds_window(submitted_bytes_, info.max_bytes_per_second);
+  return exceeds_window(window.request_count, info.max_operations_per_second) ||
+         exceeds_window(window.transfer_bytes, info.max_bytes_per_second);
+}
+
+// A received command delays the overlapping ones of other connections, so it is left unread until
+// it can be submitted. Behind a stalled window, the input may have commands that can overtake it.
+bool NbdTransmission::must_input_await_rate_window() {
+  const RateWindow& window = get_rate_window(header_);
+  return window.stall_duration < kWindowStallTimeout && is_rate_window_full(window);
+}
+
+void NbdTransmission::finish_request(RateWindow& window, uint64_t transfer_bytes) {
+  --window.request_count;
+  window.transfer_bytes -= transfer_bytes;
+  window.stall_duration = {};
+  if (std::exchange(is_waiting_for_rate_window_, false)) socket_.resume_input();
+  if (is_idle()) on_idle_();
 }
 
 void NbdTransmission::execute_due_commands() {
   queue_.release_commands([this](NbdCommand& command) { return try_execute_command(command); });
 }
 
-bool NbdTransmission::try_execute_command(NbdCommand& command) {
+ExecutionStatus NbdTransmission::try_execute_command(NbdCommand& command) {
   const nbd::RequestHeader& header = command.header;
-  if (!part_result_) return false;
-  if (const Result<> result = *std::exchange(part_result_, Result<>()); !result) {
+  if (command.parts != nullptr && !command.parts->pieces) {
     ++counters_.request_count;
-    handle_failure(header, result.error());
+    handle_failure(header, command.parts->pieces.error());
     account_for_reply(header);
-    return true;
+    return ExecutionStatus::kExecuted;
   }
-  if (is_rate_window_full()) {
+  if ((command.parts != nullptr && command.parts->is_part_outstanding) ||
+      is_rate_window_full(get_rate_window(header))) {
     is_waiting_for_rate_window_ = true;
-    return false;
+    return ExecutionStatus::kThrottled;
   }
   nbd::ErrorNumber error = validate_command(header);
   std::optional<Result<>> access = Result<>();
   if (error == nbd::kSuccess && command.is_modification()) {
     access = negotiated_.handle->check_write_access();
-    if (!access) return false;
+    if (!access) return ExecutionStatus::kBlocked;
     if (!*access) error = nbd::kNotPermitted;
   }
   if (const uint64_t part_bytes = error == nbd::kSuccess ? get_part_bytes(command) : 0;
       part_bytes > 0) {
     submit_part(command, part_bytes);
-    return false;
+    return ExecutionStatus::kThrottled;
   }
   ++counters_.request_count;
   if (error == nbd::kSuccess && header.command != nbd::kFlush) {
     submit_command(command);
-    return true;
+    return ExecutionStatus::kExecuted;
   }
   if (error == nbd::kSuccess) {
     send_result(header);
@@ -209,7 +275,7 @@ bool NbdTransmission::try_execute_command(NbdCommand& command) {
                     negotiated_.size_bytes));
   }
   account_for_reply(header);
-  return true;
+  return ExecutionStatus::kExecuted;
 }
 
 nbd::ErrorNumber NbdTransmission::validate_command(const nbd::RequestHeader& header) const {
@@ -235,7 +301,7 @@ nbd::ErrorNumber NbdTransmission::validate_command(const nbd::RequestHeader& hea
 
 template <typename Value>
 AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::RequestHeader& header) {
-  submitted_bytes_ += get_transfer_bytes(header);
+  get_rate_window(header).add_request(get_transfer_bytes(header));
   return [this, command = commands_.insert(commands_.end(), header)](Result<Value> result) {
     if (!result) {
       handle_failure(*command, result.error());
@@ -247,15 +313,13 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::Reques
       send_result(*command, std::move(*result));
     }
     account_for_reply(*command);
-    submitted_bytes_ -= get_transfer_bytes(*command);
+    finish_request(get_rate_window(*command), get_transfer_bytes(*command));
     commands_.erase(command);
-    if (std::exchange(is_waiting_for_rate_window_, false)) socket_.resume_input();
-    if (is_idle()) on_idle_();
   };
 }
 
 uint64_t NbdTransmission::get_part_bytes(const NbdCommand& command) const {
-  if (!command.is_modification() || get_transfer_bytes(command.header) <= kMinPartBytes) return 0;
+  if (get_transfer_bytes(command.header) <= kMinPartBytes) return 0;
   const uint64_t rate = negotiated_.handle->get_volume().get_info().max_bytes_per_second;
   const uint64_t max_bytes = std::max(kMinPartBytes, rate / (1s / kRateWindowDuration));
   if (rate == 0 || command.get_remaining_bytes() <= max_bytes) return 0;
@@ -263,29 +327,49 @@ uint64_t NbdTransmission::get_part_bytes(const NbdCommand& command) const {
 }
 
 void NbdTransmission::submit_part(NbdCommand& command, uint64_t length_bytes) {
-  part_result_.reset();
-  submit_modification(command, length_bytes, [this](Result<> result) {
-    part_result_ = std::move(result);
-    socket_.resume_input();
-    if (is_idle()) on_idle_();
-  });
+  if (command.parts == nullptr) command.parts = std::make_shared<NbdCommand::PartResults>();
+  command.parts->is_part_outstanding = true;
+  const bool is_read = command.header.command == nbd::kRead;
+  // The rest of a read fills its window, so that no further reads queue ahead of a guest's writes.
+  const uint64_t window_bytes = is_read ? command.get_remaining_bytes() : length_bytes;
+  RateWindow& window = get_rate_window(command.header);
+  window.add_request(window_bytes);
+  const auto finish_part = [this, &window, window_bytes,
+                            parts = command.parts](Result<BufferList> result) {
+    parts->is_part_outstanding = false;
+    if (result) {
+      std::ranges::move(*result, std::back_inserter(*parts->pieces));
+    } else {
+      parts->pieces = std::move(result);
+    }
+    is_waiting_for_rate_window_ = true;
+    finish_request(window, window_bytes);
+  };
+  if (is_read) {
+    negotiated_.handle->get_volume().read_pieces(command.get_next_offset_bytes(), length_bytes,
+                                                 finish_part);
+  } else {
+    submit_modification(command, length_bytes, [finish_part](const Result<>& result) {
+      finish_part(result.map([] { return BufferList(); }));
+    });
+  }
   command.split_bytes += length_bytes;
 }
 
 void NbdTransmission::submit_command(NbdCommand& command) {
   const nbd::RequestHeader& header = command.header;
   AttachedVolume& volume = negotiated_.handle->get_volume();
-  const uint64_t offset_bytes = header.offset_bytes;
-  const uint64_t length_bytes = header.length_bytes;
+  const uint64_t offset_bytes = command.get_next_offset_bytes();
+  const uint64_t length_bytes = command.get_remaining_bytes();
   switch (header.command) {
     case nbd::kRead:
-      return volume.read_pieces(offset_bytes, length_bytes, make_callback<BufferList>(header));
+      return volume.read_pieces(offset_bytes, length_bytes,
+                                prepend_parts(command, make_callback<BufferList>(header)));
     case nbd::kBlockStatus:
       return query_meta_contexts(volume, negotiated_.meta_contexts, offset_bytes, length_bytes,
                                  make_callback<ContextStatuses>(header));
     default:
-      return submit_modification(command, command.get_remaining_bytes(),
-                                 make_callback<void>(header));
+      return submit_modification(command, length_bytes, make_callback<void>(header));
   }
 }
 
@@ -318,6 +402,7 @@ void NbdTransmission::handle_failure(const nbd::RequestHeader& command, const Er
 void NbdTransmission::account_for_reply(const nbd::RequestHeader& command) {
   reply_bytes_ += get_memory_bytes(command);
   release_sent_replies();
+  schedule_progress_check();
 }
 
 void NbdTransmission::send_result(const nbd::RequestHeader& command) {

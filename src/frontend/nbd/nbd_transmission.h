@@ -29,26 +29,49 @@ class NbdTransmission {
   // Releases the memory of replies that have left the socket's queue.
   void release_sent_replies();
   void handle_close();
-  bool is_idle() const { return commands_.empty() && part_result_.has_value(); }
+  bool is_idle() const {
+    return allocating_window_.request_count + other_window_.request_count == 0;
+  }
 
  private:
   enum class State { kHeader, kWaitingForMemory, kPayload, kReceived, kDisconnecting };
 
+  // The commands and parts that have been submitted and have not finished.
+  struct RateWindow {
+    void add_request(uint64_t size_bytes) {
+      ++request_count;
+      transfer_bytes += size_bytes;
+    }
+
+    size_t request_count = 0;
+    uint64_t transfer_bytes = 0;
+    // Since one has finished, as counted by check_progress.
+    Duration stall_duration{};
+  };
+
   bool consume_message(ByteSpan& input);
   void handle_header();
   void disconnect();
-  bool try_reserve_memory();
+  void schedule_progress_check();
+  // Repeats while a command is partly received, or a reply is unsent.
+  void check_progress();
   // A socket that is neither read nor written reports no close, so its session would keep the
-  // volume for as long as other connections keep their memory.
+  // volume for as long as its next command waits.
   void close_if_abandoned();
+  // Only a close frees the memory of an unread reply or of an incomplete payload.
+  void close_if_client_is_stalled();
+  // Commands that may await disk space have their own window, so that they block no others.
+  RateWindow& get_rate_window(const nbd::RequestHeader& command);
   // Whether the volume's limits would keep a further command waiting in the volume's one queue.
-  bool is_rate_window_full() const;
+  bool is_rate_window_full(const RateWindow& window) const;
+  bool must_input_await_rate_window();
+  void finish_request(RateWindow& window, uint64_t transfer_bytes);
   void execute_due_commands();
-  // Returns false while the command waits for access or the rate window, or has parts left.
-  bool try_execute_command(NbdCommand& command);
+  // A command is throttled while it waits for its rate window or has parts left.
+  ExecutionStatus try_execute_command(NbdCommand& command);
   nbd::ErrorNumber validate_command(const nbd::RequestHeader& header) const;
   // The length of the command's next part, or 0 if its rest can be submitted at once. Opens,
-  // attaches and other clients' I/O wait for a submitted write, so none may outlast the rate
+  // attaches and other clients' I/O wait for a submitted request, so none may outlast the rate
   // window.
   uint64_t get_part_bytes(const NbdCommand& command) const;
   void submit_part(NbdCommand& command, uint64_t length_bytes);
@@ -80,12 +103,14 @@ class NbdTransmission {
 
   CommandQueue queue_;
   std::list<nbd::RequestHeader> commands_;
-  uint64_t submitted_bytes_ = 0;  // What commands_ transfer.
+  RateWindow allocating_window_;
+  RateWindow other_window_;
   bool is_waiting_for_rate_window_ = false;
-  // Of the last part of the first command in queue_. Empty while that part is outstanding.
-  std::optional<Result<>> part_result_ = Result<>();
   MemoryBudget::Account memory_;
-  const std::unique_ptr<Timer> close_check_timer_;
+  const std::unique_ptr<Timer> progress_timer_;
+  // For how long the client has left socket_.get_transferred_bytes() at this value.
+  uint64_t transferred_bytes_ = 0;
+  Duration client_stall_duration_{};
   // The part of memory_ that belongs to commands whose replies have been queued.
   uint64_t reply_bytes_ = 0;
 };

@@ -7,6 +7,12 @@ using namespace std::string_literals;
 
 using NbdTransmissionTest = GatewayFixture;
 
+std::string make_nonrepeating_text(size_t min_size_bytes) {
+  std::string text;
+  while (text.size() < min_size_bytes) text += std::to_string(text.size());
+  return text;
+}
+
 TEST_F(NbdTransmissionTest, WritesZeroesAndTrims) {
   NbdTestClient& client = open_export();
   client.send_write(1, "abcdef");
@@ -106,8 +112,7 @@ TEST_F(NbdTransmissionTest, WriteInPartsKeepsItsOrderAndPrecedesADisconnect) {
   cluster.max_bytes_per_second = 256 * kKiB;
   NbdTestClient& writer = open_export();
   NbdTestClient& reader = open_export();
-  std::string data;
-  while (data.size() < 300 * kKiB) data += std::to_string(data.size());
+  const std::string data = make_nonrepeating_text(300 * kKiB);
   cluster.stalled_name = "disk";
   writer.send_write(1, data);
   writer.send_command(nbd::kDisconnect);
@@ -129,6 +134,9 @@ TEST_F(NbdTransmissionTest, FailedPartFailsOnlyItsCommand) {
   client.send_command(nbd::kWriteZeroes, 0, kMiB, nbd::kNoHole);
   EXPECT_EQ(client.receive_simple_reply(), nbd::kNoSpace);
   EXPECT_EQ(cluster.provisioned_bytes, 64 * kKiB);
+  cluster.request_error = {ErrorCode::kDamaged, ""};
+  client.send_command(nbd::kRead, 0, kMiB);
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kIoError);
   cluster.request_error.reset();
   EXPECT_EQ(write_text(client, "a"), nbd::kSuccess);
   EXPECT_EQ(get_metric("buffer_bytes"), 0);
@@ -137,8 +145,80 @@ TEST_F(NbdTransmissionTest, FailedPartFailsOnlyItsCommand) {
 TEST_F(NbdTransmissionTest, LongReadOfALimitedVolumeIsSubmittedInParts) {
   cluster.max_bytes_per_second = 64 * kKiB;
   EXPECT_EQ(open_export().read_range(0, kMiB).size(), kMiB);
-  if (cluster.request_count == 1)
-    GTEST_SKIP() << "Known miss: other connections' I/O waits 16 s for this read";
+  EXPECT_EQ(cluster.request_count, 16);
+}
+
+TEST_F(NbdTransmissionTest, ReadInPartsPrecedesALaterOverlappingWrite) {
+  NbdTestClient& writer = open_export();
+  NbdTestClient& reader = open_export();
+  const std::string data = make_nonrepeating_text(300 * kKiB);
+  EXPECT_EQ(write_text(writer, data), nbd::kSuccess);
+  cluster.max_bytes_per_second = 256 * kKiB;
+  cluster.stalled_name = "disk";
+  reader.send_command(nbd::kRead, 1, data.size() - 1);
+  world.run_for(1s);
+  writer.send_write(data.size() - 1, "x");
+  world.run_for(1s);
+  cluster.stalled_name.clear();
+  EXPECT_EQ(writer.receive_simple_reply(), nbd::kSuccess);
+  EXPECT_EQ(reader.receive_simple_reply(), nbd::kSuccess);
+  EXPECT_TRUE(reader.receive_bytes(data.size() - 1) == data.substr(1));
+}
+
+TEST_F(NbdTransmissionTest, OnlyCommandsWithoutAConflictOvertakeStalledWrites) {
+  cluster.max_bytes_per_second = 256 * kKiB;
+  NbdTestClient& client = open_export();
+  cluster.stalled_name = "disk";
+  for (uint64_t index = 0; index < 8; ++index) {
+    client.send_write(index * 64 * kKiB, std::string(64 * kKiB, 'a'));
+  }
+  // The trim overlaps the last write, and the first read overlaps only the trim.
+  client.send_command(nbd::kTrim, 512 * kKiB - 1, 2);
+  client.send_command(nbd::kRead, 512 * kKiB, 1);
+  world.run_for(2s);
+  EXPECT_EQ(cluster.request_count, 2);
+  client.send_command(nbd::kRead, 600 * kKiB, 1);
+  client.send_command(nbd::kTrim, 700 * kKiB, 1);
+  world.run_for(10ms);
+  EXPECT_EQ(cluster.request_count, 4);
+  cluster.stalled_name.clear();
+  client.receive_bytes(12 * sizeof(nbd::SimpleReply) + 2);
+  EXPECT_EQ(client.read_range(512 * kKiB - 2, 2), "a\0"s);
+}
+
+TEST_F(NbdTransmissionTest, PausedClientIsClosedOnlyWhenAnotherNeedsItsMemory) {
+  options.max_total_buffer_bytes = kMinTotalBufferBytes;
+  cluster.data.resize(kMaxNbdPayloadBytes);
+  for (const char* name : {"a", "b", "c"}) {
+    open_export(name).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+  }
+  world.run_for(60s);
+  EXPECT_GT(get_metric("buffer_bytes"), 3 * kMaxNbdPayloadBytes);
+  EXPECT_EQ(open_export().read_range(0, kMaxNbdPayloadBytes).size(), kMaxNbdPayloadBytes);
+  EXPECT_EQ(std::ranges::count_if(clients,
+                                  [](NbdTestClient& client) { return client.wait_until_closed(); }),
+            1);
+}
+
+TEST_F(NbdTransmissionTest, PausedRemoteHolderKeepsItsConnectionAlthoughAnotherWaits) {
+  options.max_total_buffer_bytes = kMinTotalBufferBytes;
+  for (const char* name : {"a", "b", "c", "waiting"}) {
+    EXPECT_EQ(write_text(open_export(name), "x"), nbd::kSuccess);
+    clients.back().send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+  }
+  for (NbdTestClient& client : clients) EXPECT_FALSE(client.wait_until_closed(10s));
+}
+
+TEST_F(NbdTransmissionTest, SlowClientKeepsItsMemoryAlthoughAnotherWaits) {
+  options.max_total_buffer_bytes = kMinTotalBufferBytes;
+  for (const char* name : {"a", "b", "c", "waiting"}) {
+    open_export(name).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+  }
+  for (size_t index = 0; index < 40; ++index) {
+    NbdTestClient& client = clients[index % clients.size()];
+    client.send_bytes("x");
+    EXPECT_FALSE(client.wait_until_closed(500ms));
+  }
 }
 
 TEST_F(NbdTransmissionTest, AcceptsLargestPayloadWithSmallestLimits) {
