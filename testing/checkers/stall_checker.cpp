@@ -67,7 +67,8 @@ void StallChecker::record_configurations() {
     if (disks.empty()) {
       volumes_without_complete_member_.insert(id);
     } else {
-      complete_disks_[id] = std::move(disks);
+      // The members in a backup may lack later writes.
+      if (!volume.is_unconfirmed) complete_disks_[id] = std::move(disks);
       if (volumes_without_complete_member_.erase(id) != 0 && epochs_[id] == volume.epoch) {
         completion_times_[id] = deployment_.get_world().get_time();
       }
