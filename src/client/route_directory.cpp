@@ -9,6 +9,8 @@ namespace buddy {
 namespace {
 
 constexpr Duration kProcessReportInterval = 1s;
+// Also precedes the first request, so that a usual takeover causes none.
+constexpr Duration kStandbyRequestInterval = 500ms;
 // The leader sends a frame every second. The rest of kClientPresenceTimeout is for a reconnect.
 constexpr Duration kLeaderSilenceTimeout = 1500ms;
 constexpr Duration kSilenceReportInterval = 500ms;
@@ -28,6 +30,7 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
       get_submit_delay_(options.get_submit_delay),
       handlers_(std::move(handlers)),
       send_timer_(runtime.create_timer([this] { send_requests(); })),
+      standby_timer_(runtime.create_timer([this] { send_standby_requests(); })),
       expiry_timer_(runtime.create_timer([this] { expire_lookups(); })),
       silence_timer_(runtime.create_timer([this] { check_leader_silence(); })),
       callbacks_(runtime, [](std::function<void()>& callback) { callback(); }),
@@ -35,7 +38,8 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
           runtime, options.controller_addresses, options.credential,
           {.on_session_started = [this] { start_session(); },
            .on_frame = [this](Frame& frame) { handle_frame(frame); },
-           .on_connected = [this](Channel& channel) { send_subscriptions(channel); }})) {
+           .on_connected = [this](Channel& channel) { send_subscriptions(channel); },
+           .on_standby_frame = [this](Frame& frame) { handle_standby_frame(frame); }})) {
   if (handlers_.on_leader_silent) silence_timer_->start(kLeaderSilenceTimeout);
   if (options.gateway_name.empty()) return;
   process_report_.mutable_process()->set_name(options.gateway_name);
@@ -160,6 +164,15 @@ void RouteDirectory::handle_frame(Frame& frame) {
   if (update.has_name_page() && is_page_requested_) handle_name_page(update.name_page());
 }
 
+void RouteDirectory::handle_standby_frame(Frame& frame) {
+  proto::RouteUpdate update;
+  if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) return;
+  for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
+  for (const proto::Route& route : update.routes()) {
+    if (subscriptions_.contains(VolumeId{route.volume()})) handlers_.on_route(route);
+  }
+}
+
 void RouteDirectory::handle_route(const proto::Route& route) {
   const VolumeId volume{route.volume()};
   if (!route.name().empty()) handle_answer(route.name(), route);
@@ -207,8 +220,26 @@ void RouteDirectory::mark_changed(VolumeId volume) {
   send_timer_->start(Duration::zero());
 }
 
+void RouteDirectory::send_standby_requests() {
+  if (has_session()) return;
+  for (auto volume = changed_subscriptions_.begin(); volume != changed_subscriptions_.end();) {
+    proto::RouteRequest request;
+    for (; volume != changed_subscriptions_.end() &&
+           std::cmp_less(request.volumes_size(), kMaxRouteRequestEntries);
+         ++volume) {
+      if (subscriptions_.contains(*volume)) request.add_volumes(to_integer(*volume));
+    }
+    if (request.volumes().empty()) return;
+    connection_->send_to_standbys(FrameType::kStandbyRouteRequest, request);
+    standby_timer_->start(kStandbyRequestInterval);
+  }
+}
+
 void RouteDirectory::send_requests() {
-  if (!has_session()) return;
+  if (!has_session()) {
+    if (!standby_timer_->is_started()) standby_timer_->start(kStandbyRequestInterval);
+    return;
+  }
   proto::RouteRequest request;
   for (size_t count = 0; count < kMaxRouteRequestEntries && !unsent_names_.empty(); ++count) {
     request.add_names(std::move(unsent_names_.extract(unsent_names_.begin()).value()));

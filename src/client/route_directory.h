@@ -19,6 +19,7 @@ namespace buddy {
 // The client's side of the control protocol: lookups, subscriptions and server addresses. All
 // requests of one loop iteration share a message, and a new session repeats what is outstanding.
 // Every controller gets the subscriptions, so that a takeover needs no message from a client.
+// Without a leader, the standbys are asked for the routes whose subscription awaits one.
 class RouteDirectory final : public RouteSource {
  public:
   RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers);
@@ -49,6 +50,7 @@ class RouteDirectory final : public RouteSource {
   void send_subscriptions(Channel& channel);
   void start_session();
   void handle_frame(Frame& frame);
+  void handle_standby_frame(Frame& frame);
   void handle_route(const proto::Route& route);
   void handle_answer(const std::string& name, const Result<proto::Route>& answer);
   void handle_name_page(const proto::NamePage& page);
@@ -56,6 +58,7 @@ class RouteDirectory final : public RouteSource {
   void finish_listing(Result<std::vector<std::string>> result);
   void mark_changed(VolumeId volume);
   void send_requests();
+  void send_standby_requests();
   void send_process_report();
   Error make_lookup_error() const;
 
@@ -81,6 +84,7 @@ class RouteDirectory final : public RouteSource {
   bool is_page_obsolete_ = false;
 
   std::unique_ptr<Timer> send_timer_;
+  std::unique_ptr<Timer> standby_timer_;
   std::unique_ptr<Timer> expiry_timer_;
   std::unique_ptr<Timer> silence_timer_;
   proto::ProcessReport process_report_;

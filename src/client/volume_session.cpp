@@ -95,7 +95,7 @@ void VolumeSession::close(Error error) {
 
 void VolumeSession::apply_route(const proto::Route& route) {
   if (!route_) return;
-  size_bytes_ = std::max(size_bytes_, route.size_bytes());
+  update_size(route);
   if (!context_.options.ignores_rate_limits) {
     throttle_.set_rates(context_.runtime.get_time(), route.max_operations_per_second(),
                         route.max_bytes_per_second());
@@ -126,7 +126,11 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   // A wait for space is no backlog.
   request_age_ = deferred_parts_.empty() ? request_age_ + kClientTickInterval : Duration::zero();
   handle_health_change();
-  if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
+  // Both members may have been replaced while no leader could push the route.
+  const ServerLink* primary = route_->get_primary();
+  const bool is_primary_lost = primary != nullptr && primary->is_unreachable() &&
+                               now >= primary->get_health_change_time() + kMaxDetectionTime;
+  if (retry_delay_ == kMaxRetryDelay || is_primary_lost) route_->refresh(now);
   return true;
 }
 
@@ -166,6 +170,8 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
+  } else if (Result<> validity = validate_range(*part->request); !validity) {
+    fail_request(part->request, std::move(validity.error()));
   } else if (must_abandon_request(part->request, reply.status)) {
     fail_request(part->request, make_reply_error(name_, *part, reply.status));
   } else if (part->operation == Operation::kRequestClaim && is_writer_wait(reply.status) &&
@@ -222,8 +228,28 @@ void VolumeSession::handle_link_change(ServerLink& link) {
 }
 
 void VolumeSession::handle_notice(const ReconnectNotice& notice) {
+  if (notice.size_bytes > size_bytes_) size_epoch_.reset();
   size_bytes_ = std::max(size_bytes_, notice.size_bytes);
   if (on_reconnect_) on_reconnect_();
+}
+
+// A later epoch has a smaller size only if a restore has undone a resize that reached no server.
+void VolumeSession::update_size(const proto::Route& route) {
+  const Epoch epoch{route.epoch()};
+  if (route.size_bytes() < size_bytes_ && epoch <= size_epoch_.value_or(epoch)) return;
+  size_bytes_ = route.size_bytes();
+  // A session that reads snapshots starts without an epoch, and keeps the maximum size.
+  if (epoch != Epoch{}) size_epoch_ = epoch;
+}
+
+Result<> VolumeSession::validate_range(const VolumeRequest& request) const {
+  if (request.offset_bytes > size_bytes_ ||
+      request.length_bytes > size_bytes_ - request.offset_bytes) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "volume '{}': offset_bytes={} length_bytes={} exceeds size_bytes={}", name_,
+                      request.offset_bytes, request.length_bytes, size_bytes_);
+  }
+  return {};
 }
 
 Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
@@ -232,12 +258,7 @@ Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
   if (is_detaching_ && (request.operation != Operation::kDetach || !queue_.is_empty())) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is detaching", name_);
   }
-  if (request.offset_bytes > size_bytes_ ||
-      request.length_bytes > size_bytes_ - request.offset_bytes) {
-    return make_error(ErrorCode::kOutOfRange,
-                      "volume '{}': offset_bytes={} length_bytes={} exceeds size_bytes={}", name_,
-                      request.offset_bytes, request.length_bytes, size_bytes_);
-  }
+  RETURN_IF_ERROR(validate_range(request));
   if (request.operation == Operation::kBlockStatus && request.length_bytes == 0) {
     return make_error(ErrorCode::kInvalidArgument, "block status needs length_bytes above 0");
   }

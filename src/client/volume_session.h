@@ -85,6 +85,8 @@ class VolumeSession final : public ServerLink::User,
   void handle_notice(const ReconnectNotice& notice) override;
   void handle_health_change() override;
 
+  void update_size(const proto::Route& route);
+  Result<> validate_range(const VolumeRequest& request) const;
   Result<> validate_request(const VolumeRequest& request) const;
   void enqueue(VolumeRequest request, Duration timeout);
   void start_ticks();
@@ -127,6 +129,8 @@ class VolumeSession final : public ServerLink::User,
   const VolumeId volume_;
   const std::string name_;
   uint64_t size_bytes_ = 0;
+  // Of the last route with size_bytes_. Empty while only the primary has announced that size.
+  std::optional<Epoch> size_epoch_;
   // Empty once closed.
   std::optional<VolumeRoute> route_;
   std::optional<Error> close_reason_;

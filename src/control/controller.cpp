@@ -125,6 +125,9 @@ class ControllerProcess final : public Controller {
       processes_.handle_route_request(connection);
       subscriptions_.handle_request(connection, route_request);
       if (leader_) leader_->handle_route_request(connection, route_request);
+    } else if (frame.type == FrameType::kStandbyRouteRequest &&
+               frame.decode_message(route_request) && is_within_limits(route_request)) {
+      answer_standby_request(connection, route_request);
     } else if (frame.type == FrameType::kLeadership && has_cluster_key &&
                frame.decode_message(leadership)) {
       log_.record_leader_heartbeat(leadership.term());
@@ -147,6 +150,13 @@ class ControllerProcess final : public Controller {
     } else {
       connections_.close(connection,
                          fmt::format("frame type {} is malformed or not allowed", frame.type));
+    }
+  }
+
+  void answer_standby_request(ConnectionId connection, const proto::RouteRequest& request) {
+    if (!log_.is_rolled_back() && log_.describe_read_failure().empty()) {
+      connections_.send_message(connection, FrameType::kRouteUpdate,
+                                make_standby_update(runtime_, get_state(), request));
     }
   }
 

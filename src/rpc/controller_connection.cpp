@@ -124,7 +124,8 @@ class LeaderFollower final : public ControllerConnection {
   void handle_frame(Link& link, Frame& frame) {
     const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may destroy this object.
     if (frame.type != FrameType::kLeadership) {
-      if (session_ == &link) handlers->on_frame(frame);
+      if (session_ == &link) return handlers->on_frame(frame);
+      if (!has_session() && handlers->on_standby_frame) handlers->on_standby_frame(frame);
       return;
     }
     proto::Leadership leadership;

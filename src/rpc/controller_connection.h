@@ -24,6 +24,8 @@ class ControllerConnection {
     std::function<void(Frame&)> on_frame;
     // Optional. A controller has accepted a new channel. It must not destroy the connection.
     std::function<void(Channel&)> on_connected;
+    // Optional. Frames of any controller while there is no session, other than Leadership.
+    std::function<void(Frame&)> on_standby_frame;
   };
 
   virtual ~ControllerConnection() = default;

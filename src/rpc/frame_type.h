@@ -48,6 +48,8 @@ enum class FrameType : uint16_t {
   kAdminRequest = 85,
   kAdminReply = 86,
   kProcessReport = 90,
+  // A RouteRequest of a client without a leader. A standby answers its `volumes`, once.
+  kStandbyRouteRequest = 95,
 };
 
 }  // namespace buddy

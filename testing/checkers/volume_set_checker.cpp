@@ -26,6 +26,7 @@ Result<> VolumeSetChecker::check_changes() {
   }
   std::erase_if(volume_names_, is_deleted);
   for (const auto& [id, volume] : state.volumes) {
+    record_size(volume);
     // A restore may rename a volume, and undoes a deletion that no server has executed.
     if (was_wiped &&
         (volume.is_unconfirmed || volume_names_.contains(id) || deleted_volumes_.erase(id) > 0)) {
@@ -39,6 +40,19 @@ Result<> VolumeSetChecker::check_changes() {
     }
   }
   return {};
+}
+
+void VolumeSetChecker::record_size(const Volume& volume) {
+  Observations& observations = deployment_.get_observations();
+  uint64_t& max_size_bytes = max_sizes_[volume.id];
+  max_size_bytes = std::max(max_size_bytes, volume.size_bytes);
+  if (!observations.was_control_plane_wiped || volume.is_unconfirmed ||
+      volume.size_bytes == max_size_bytes) {
+    return;
+  }
+  uint64_t& size_bytes =
+      observations.reverted_sizes.try_emplace(volume.id, volume.size_bytes).first->second;
+  size_bytes = std::min(size_bytes, volume.size_bytes);
 }
 
 }  // namespace buddy

@@ -15,9 +15,11 @@ class VolumeSetChecker {
 
  private:
   Result<> check_changes();
+  void record_size(const Volume& volume);
 
   Deployment& deployment_;
   std::map<VolumeId, std::string> volume_names_;
+  std::map<VolumeId, uint64_t> max_sizes_;
   // Before the control plane was wiped.
   std::set<VolumeId> deleted_volumes_;
 };

@@ -26,7 +26,34 @@ bool is_name_established(const ClusterState& state, const std::string& name) {
   return entry == state.volume_ids.end() || !state.volumes.find(entry->second)->is_unconfirmed;
 }
 
+proto::Route& encode_route(Runtime& runtime, const ClusterState& state, const Volume& volume,
+                           AddressTracker& addresses, proto::RouteUpdate& update) {
+  addresses.add_address(runtime, *state.disks.find(volume.primary), update);
+  addresses.add_address(runtime, *state.disks.find(volume.buddy), update);
+  proto::Route& route = *update.add_routes();
+  route.set_volume(to_integer(volume.id));
+  route.set_epoch(to_integer(volume.epoch));
+  route.set_primary(to_integer(volume.primary));
+  route.set_buddy(to_integer(volume.buddy));
+  route.set_size_bytes(volume.size_bytes);
+  route.set_max_operations_per_second(volume.max_operations_per_second);
+  route.set_max_bytes_per_second(volume.max_bytes_per_second);
+  return route;
+}
+
 }  // namespace
+
+proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& state,
+                                       const proto::RouteRequest& request) {
+  proto::RouteUpdate update;
+  AddressTracker addresses;
+  for (const uint64_t id : request.volumes()) {
+    const Volume* volume = state.volumes.find(VolumeId{id});
+    if (volume != nullptr && !volume->is_unconfirmed)
+      encode_route(runtime, state, *volume, addresses, update);
+  }
+  return update;
+}
 
 RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions)
     : context_(context),
@@ -197,18 +224,9 @@ void RouteService::add_routes(Session& session, const std::vector<VolumeId>& ids
 }
 
 void RouteService::add_route(Session& session, const Volume& volume, bool includes_name) {
-  proto::RouteUpdate& outbox = get_outbox(session);
-  session.addresses.add_address(context_.runtime, context_.get_disk(volume.primary), outbox);
-  session.addresses.add_address(context_.runtime, context_.get_disk(volume.buddy), outbox);
-  proto::Route& route = *outbox.add_routes();
-  route.set_volume(to_integer(volume.id));
+  proto::Route& route = encode_route(context_.runtime, context_.state, volume, session.addresses,
+                                     get_outbox(session));
   if (includes_name) route.set_name(volume.name);
-  route.set_epoch(to_integer(volume.epoch));
-  route.set_primary(to_integer(volume.primary));
-  route.set_buddy(to_integer(volume.buddy));
-  route.set_size_bytes(volume.size_bytes);
-  route.set_max_operations_per_second(volume.max_operations_per_second);
-  route.set_max_bytes_per_second(volume.max_bytes_per_second);
 }
 
 void RouteService::add_name_page(Session& session, const std::string& after_name) {

@@ -10,6 +10,11 @@
 
 namespace buddy {
 
+// A standby's answer to `request`. It may be outdated, like that of a deposed leader, so it has
+// only routes by identifier, which the client orders by their epochs.
+proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& state,
+                                       const proto::RouteRequest& request);
+
 // Answers clients' route lookups, and pushes each later change to the sessions that asked.
 class RouteService {
  public:

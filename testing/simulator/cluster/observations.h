@@ -69,6 +69,8 @@ struct Observations {
   std::set<std::pair<VolumeId, uint64_t>> destroyed_blocks;
   // Errors that an injected fault justifies, besides the retryable ones.
   std::set<ErrorCode> expected_errors;
+  // By volume: its smallest size after a restore has undone a resize. Requests beyond it may fail.
+  std::map<VolumeId, uint64_t> reverted_sizes;
   // The volumes whose deletion has been requested, with their names.
   std::map<VolumeId, std::string> deleted_volumes;
   // The volumes for which a handover has ever been requested.

@@ -181,7 +181,8 @@ void SimulatedClient::submit_request(VolumeId volume, Kind kind, uint64_t first_
             "client={} volume={} request={} kind={} first_sector={} sector_count={} write={}",
             get_name(), volume, number, to_integer(kind), first_sector, sector_count,
             request.write);
-  send_request(*attachment.handle, request, {volume, number, std::move(callback)});
+  send_request(*attachment.handle, request,
+               {volume, number, first_sector + sector_count, std::move(callback)});
 }
 
 void SimulatedClient::drop_attachment(VolumeId volume) {
@@ -251,15 +252,21 @@ void SimulatedClient::send_request(AttachedVolume& handle, const VolumeHistory::
 
 void SimulatedClient::finish_request(const PendingRequest& pending, const Result<>& result) {
   // Dropping the attachment may destroy the callback that owns `pending`.
-  const auto [volume, number, callback] = pending;
+  const auto [volume, number, end_sector, callback] = pending;
   log_event(LogLevel::kDebug, "request_finished", "volume={} request={} error={}", volume, number,
             result ? "" : result.error().message);
   ++observations_.counters[result ? "client.success" : "client.error"];
   Attachment& attachment = attachments_.at(volume);
   attachment.remove_request(number, result, world_.get_time());
   if (!result) {
-    record_check(volume, check_error(volume, result.error(), attachment.number));
     const ErrorCode code = result.error().code;
+    const auto size = observations_.reverted_sizes.find(volume);
+    // A guest gets EIO.
+    const bool exceeds_reverted_size =
+        code == (is_guest() ? ErrorCode::kDamaged : ErrorCode::kOutOfRange) &&
+        size != observations_.reverted_sizes.end() && end_sector * kSectorBytes > size->second;
+    if (!exceeds_reverted_size)
+      record_check(volume, check_error(volume, result.error(), attachment.number));
     const bool is_closed = code == ErrorCode::kFenced || code == ErrorCode::kNotFound;
     // The library must fail the other requests too. Dropping the handle would cancel their
     // callbacks.

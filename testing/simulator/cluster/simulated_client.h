@@ -78,6 +78,7 @@ class SimulatedClient final : public SimulatedProcess {
   struct PendingRequest {
     VolumeId volume;
     uint64_t number;
+    uint64_t end_sector;
     Callback callback;
   };
 

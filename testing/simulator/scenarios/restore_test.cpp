@@ -129,6 +129,30 @@ TEST_F(RestoreScenarioTest, VolumeWithoutCompleteMemberRecovers) {
   EXPECT_TRUE(cluster->read_written_blocks(volume));
 }
 
+// StallChecker must not take the backup's members for complete copies.
+TEST_F(RestoreScenarioTest, SplitHistoryIsOutsideTheConditionsOfTheStallBound) {
+  start_with_backup(make_stall_options(/*server_count=*/6));
+  replace_buddy();
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  cluster->run_for(1s);
+  cluster->crash_server(*old_primary);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return is_member(*old_buddy); }));
+  cluster->run_for(2s);
+  partition_processes(get_primary(), get_buddy());
+  cluster->wipe_control_plane();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->execute_request(restore_request_));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return is_confirmed(); }));
+  EXPECT_GT(measure_stall(), kStallBound);
+  expect_no_violation();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget)));
+  EXPECT_LT(measure_stall(), kStallBound);
+}
+
 TEST_F(RestoreScenarioTest, ReadFinishesAfterTheRestoreHasUndoneAResize) {
   start_with_backup(make_stall_options(/*server_count=*/6));
   isolate_from_controllers(*old_primary);
@@ -137,13 +161,16 @@ TEST_F(RestoreScenarioTest, ReadFinishesAfterTheRestoreHasUndoneAResize) {
   cluster->run_for(100ms);
   restore_backup();
   ASSERT_EQ(cluster->get_volume(volume).size_bytes, kGiB);
-  const auto is_finished = std::make_shared<bool>(false);
-  get_client().find_usable_attachment(volume)->handle->read(
-      kGiB, kBlockBytes, [is_finished](const Result<Buffer>&) { *is_finished = true; });
+  const auto error_code = std::make_shared<std::optional<ErrorCode>>();
+  get_client().submit_request(volume, VolumeHistory::Kind::kRead, kGiB / kSectorBytes,
+                              kSectorsPerBlock, [error_code](const Result<>& result) {
+                                if (!result) *error_code = result.error().code;
+                              });
   cluster->run_for(kStallBound);
-  check_known_failure(*is_finished, "the client keeps the size that no server has stored");
+  EXPECT_EQ(*error_code, ErrorCode::kOutOfRange);
   ASSERT_TRUE(cluster->execute_request(make_resize_request("volume-1", 2 * kGiB)));
-  EXPECT_TRUE(cluster->run_until([&] { return *is_finished; }, kStallBound));
+  cluster->run_for(100ms);
+  EXPECT_TRUE(cluster->write_blocks(volume, kGiB / kBlockBytes));
 }
 
 TEST_F(RestoreScenarioTest, ReplacedMemberIsNotPromotedWhileLatestOneIsAbsent) {

@@ -23,7 +23,7 @@ TEST_F(UnreachableLeaderTest, ClientFindsAPairWithoutAFormerMember) {
   ASSERT_TRUE(set_mode(*old_primary, proto::MODE_REMOVED));
   ASSERT_TRUE(wait_until_synchronized());
   cluster->crash_server(*old_buddy);
-  check_known_stall(measure_stall(), "only the leader sends routes");
+  EXPECT_LT(measure_stall(), kStallBound);
 }
 
 }  // namespace
