@@ -10,7 +10,10 @@ rack ranked last. A failure was forgotten after 5 s, so a longer round started a
 live disks at once. Its next report lists the unreachable ones. The original script's stalls are now 2.0 to 2.2 s, which is
 the wait for a silence that may be congestion.
 
-**Left.** Above 256 disks a partition would open too many connections, so candidates are still tried in turn.
-`PartialPartitionTest.MemberFindsItsOnlyCandidateAmong300Servers` is the expected failure.
+**Above 256 disks** a partition would open too many connections that way, and each report would make the leader scan the fleet.
+There a partitioned member's empty buddy must be a disk to which it has a link. Without one, it probes its rack, and 1 s later
+one disk of every server. The leader starts about 16,000 of those connections in 5 s, which is nine members among 2,000
+servers. A tenth waits, so the stall bound is still not met if many members at once reach neither a partner nor their rack.
+This was measured with 300 simulated servers, not with 2,000.
 
-**Test.** `PartialPartitionTest.MemberFindsItsOnlyCandidateInItsOwnRack`.
+**Tests.** `PartialPartitionTest.MemberFindsItsOnlyCandidate*`.

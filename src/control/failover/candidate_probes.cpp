@@ -7,34 +7,64 @@
 namespace buddy {
 namespace {
 
-// In a larger cluster, a partition would open too many connections at once.
-constexpr size_t kMaxDiskCount = 256;
+// Of all members that probe every server of a large cluster.
+constexpr size_t kMaxFleetConnectionCount = 16'384;
 // One silent link is the fault of that pair alone.
 constexpr int64_t kMinSilentPeerCount = 2;
 
+bool is_heard(const LeaderContext& context, const Disk* disk) {
+  return disk != nullptr && context.monitor.get_remaining_heartbeat_time(*disk) > 0s;
+}
+
 }  // namespace
 
-void CandidateProbes::request_probes(const Disk& member, const Disk& candidate,
+bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& message) {
+  int64_t silent_count = 0;
+  return std::ranges::any_of(message.unreachable_peers(), [&](uint64_t peer) {
+    return is_heard(context, context.state.disks.find(DiskId{peer})) &&
+           ++silent_count == kMinSilentPeerCount;
+  });
+}
+
+void CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
                                      const proto::ServerMessage& message) {
   const ClusterState& state = context_.state;
-  if (state.disks.size() > kMaxDiskCount) return;
   next_request_times_.resize(state.disks.size(), MonotonicTime::min());
+  MonotonicTime& next_request_time = next_request_times_[member.index];
   const MonotonicTime now = context_.runtime.get_time();
-  const auto is_heard = [&](uint64_t peer) {
-    const Disk* disk = state.disks.find(DiskId{peer});
-    return disk != nullptr && context_.monitor.get_remaining_heartbeat_time(*disk) > 0s;
-  };
-  if (now < next_request_times_[member.index] ||
-      std::ranges::count(message.links(), to_integer(candidate.id), &proto::LinkReport::peer) > 0 ||
-      std::ranges::count_if(message.unreachable_peers(), is_heard) < kMinSilentPeerCount) {
+  if (now < next_request_time || !is_partitioned(context_, message) ||
+      (candidate != nullptr && std::ranges::count(message.links(), to_integer(candidate->id),
+                                                  &proto::LinkReport::peer) > 0)) {
     return;
   }
-  next_request_times_[member.index] = now + kReportRepeatInterval;
+  const bool is_large = state.disks.size() > kMaxProbedDiskCount;
+  const bool has_probed_rack = now < next_request_time + kStallBound;
+  const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe();
+  next_request_time = now + (probes_fleet ? kStallBound : kReportRepeatInterval);
+  std::vector<bool> is_server_probed(state.servers.size());
   for (const Disk* disk : state.disks_by_index) {
-    if (disk->server == member.server || !is_heard(to_integer(disk->id))) continue;
+    if (disk->server == member.server || !is_heard(context_, disk)) continue;
+    if (is_large) {
+      const bool is_near = disk->server->rack_index == member.server->rack_index;
+      if (!(probes_fleet || is_near) || is_server_probed[disk->server->index] ||
+          context_.monitor.get_status(*disk).condition != proto::CONDITION_HEALTHY) {
+        continue;
+      }
+      is_server_probed[disk->server->index] = true;
+    }
     sessions_.add_address(member, disk->id);
     sessions_.get_outbox(member).add_probed_disks(to_integer(disk->id));
   }
+}
+
+// A member keeps its probed links for kStallBound.
+bool CandidateProbes::try_start_fleet_probe() {
+  const MonotonicTime now = context_.runtime.get_time();
+  std::erase_if(fleet_probe_end_times_, [now](MonotonicTime end_time) { return end_time <= now; });
+  if (fleet_probe_end_times_.size() * context_.state.servers.size() >= kMaxFleetConnectionCount)
+    return false;
+  fleet_probe_end_times_.push_back(now + kStallBound);
+  return true;
 }
 
 }  // namespace buddy

@@ -213,8 +213,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   const bool may_replace = finder.is_replacement_allowed();
   const Disk* replacement = may_replace ? finder.find_replacement() : nullptr;
   if (replacement != nullptr) report.replacement = finder.rate_disk(*replacement);
-  if (replacement != nullptr && report.pair.is_stalled())
-    probes_.request_probes(sender, *replacement, message);
+  if (may_replace && report.pair.is_stalled()) finder.request_probes(probes_, replacement);
   report.is_network_congested = finder.is_network_congested();
   report.has_several_impaired_links = finder.has_several_impaired_links();
   report.partner_failure_rank = finder.get_failure_rank(other);
@@ -239,7 +238,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     if (situation.sender.is_complete && !report.pair.is_restarted)
       context_.grants.record_missing_candidate(volume.id);
     // The member cannot reopen a link that the peer had opened, unless it learns the address.
-    for (const uint64_t peer : message.unreachable_peers()) {
+    for (const uint64_t peer : std::views::take(message.unreachable_peers(), kMaxProbedDiskCount)) {
       if (context_.state.disks.find(DiskId{peer}) != nullptr &&
           !is_bug_seeded("unreachable_peer_has_no_address")) {
         sessions_.add_address(sender, DiskId{peer});

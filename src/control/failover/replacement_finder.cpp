@@ -1,6 +1,8 @@
 #include "control/failover/replacement_finder.h"
 
+#include <ranges>
 #include <tuple>
+#include <utility>
 
 #include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
@@ -22,6 +24,22 @@ bool is_limited_by_space(const LeaderContext& context, const Volume& volume, con
          (copy == nullptr || !copy->is_reserved);
 }
 
+std::optional<std::vector<const Disk*>> list_linked_disks(const LeaderContext& context,
+                                                          const proto::ServerMessage& message) {
+  if (context.state.disks.size() <= kMaxProbedDiskCount || !is_partitioned(context, message))
+    return std::nullopt;
+  // Until the probes have found a link or covered the fleet, any disk is worth an attempt.
+  if (message.links().empty() &&
+      std::cmp_less_equal(message.unreachable_peers_size(), kMaxProbedDiskCount)) {
+    return std::nullopt;
+  }
+  std::vector<const Disk*> disks;
+  for (const proto::LinkReport& link : std::views::take(message.links(), kMaxProbedDiskCount)) {
+    if (const Disk* disk = context.state.disks.find(DiskId{link.peer()})) disks.push_back(disk);
+  }
+  return disks;
+}
+
 }  // namespace
 
 ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placement,
@@ -35,7 +53,8 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
       partner_(context.get_disk(volume.get_other_member(member.id))),
       request_(request),
       message_(message),
-      is_member_complete_(!volume.has_started() || volume.is_complete(member.id)) {
+      is_member_complete_(!volume.has_started() || volume.is_complete(member.id)),
+      linked_disks_(list_linked_disks(context, message)) {
   if (!context.monitor.get_status(partner_).is_reachable || is_bug_seeded("congestion_is_ignored"))
     return;
   const auto is_alive = [&context](uint64_t peer) {
@@ -73,17 +92,32 @@ bool ReplacementFinder::is_replacement_allowed() const {
 
 const Disk* ReplacementFinder::find_replacement() const {
   const Disk* replacement = find_retained_copy();
-  const auto is_allowed = [this](const Disk& disk) { return !is_reported_faulty(disk); };
   if (replacement == nullptr && may_join_empty())
-    replacement = placement_.choose_empty_buddy(volume_, member_, is_allowed);
+    replacement = find_empty_buddy(/*ignores_floor=*/false);
   if (replacement == nullptr && !is_bug_seeded("last_resort_is_no_candidate"))
     replacement = find_last_resort();
   // Reads, trims and attaches need a buddy, but none of its space.
   if (replacement == nullptr && may_join_empty() &&
       decode_report(request_).partner_health == Health::kUnreachable) {
-    return placement_.choose_empty_buddy(volume_, member_, is_allowed, /*ignores_floor=*/true);
+    // The probes may still find a disk with space.
+    const bool awaits_probes = linked_disks_ && decode_report(request_).age < kMaxDetectionTime;
+    if (!awaits_probes) return find_empty_buddy(/*ignores_floor=*/true);
   }
   return replacement;
+}
+
+void ReplacementFinder::request_probes(CandidateProbes& probes, const Disk* replacement) const {
+  if (!linked_disks_) {
+    if (replacement != nullptr) probes.request_probes(member_, replacement, message_);
+  } else if (may_join_empty() && (replacement == nullptr || is_reported_faulty(*replacement))) {
+    probes.request_probes(member_, nullptr, message_);
+  }
+}
+
+const Disk* ReplacementFinder::find_empty_buddy(bool ignores_floor) const {
+  const auto is_allowed = [this](const Disk& disk) { return !is_reported_faulty(disk); };
+  return placement_.choose_empty_buddy(volume_, member_, is_allowed, ignores_floor,
+                                       linked_disks_ ? &*linked_disks_ : nullptr);
 }
 
 Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
@@ -216,7 +250,8 @@ const Disk* ReplacementFinder::find_last_resort() const {
       consider(context_.get_disk(copy.disk), true);
   }
   if (!may_join_empty()) return best;
-  for (const Disk* disk : context_.state.disks_by_index) consider(*disk, false);
+  for (const Disk* disk : linked_disks_ ? *linked_disks_ : context_.state.disks_by_index)
+    consider(*disk, false);
   return best;
 }
 

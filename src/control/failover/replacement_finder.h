@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/failover/candidate_probes.h"
 #include "control/failover/decision.h"
 #include "control/placement/placement.h"
 
@@ -18,6 +19,8 @@ class ReplacementFinder {
   bool is_replacement_allowed() const;
   // Null if there is none.
   const Disk* find_replacement() const;
+  // `replacement` is the result of find_replacement.
+  void request_probes(CandidateProbes& probes, const Disk* replacement) const;
   // Combines what the controller and the member know about `disk`.
   Candidate rate_disk(const Disk& disk) const;
   // Most of the member's links to live servers are lagging, or silent while its pair is stalled.
@@ -36,6 +39,7 @@ class ReplacementFinder {
   // Higher is better, and 0 is of no use to an incomplete member.
   uint64_t count_useful_sequences(const Copy& copy) const;
   const Disk* find_retained_copy() const;
+  const Disk* find_empty_buddy(bool ignores_floor) const;
   const Disk* find_last_resort() const;
 
   LeaderContext& context_;
@@ -46,6 +50,8 @@ class ReplacementFinder {
   const proto::PartnerRequest& request_;
   const proto::ServerMessage& message_;
   const bool is_member_complete_;
+  // Set if an empty buddy must be one of these, because a partition may hide any number of others.
+  const std::optional<std::vector<const Disk*>> linked_disks_;
   int64_t lagging_link_count_ = 0;
   bool has_several_impaired_links_ = false;
   bool is_network_congested_ = false;

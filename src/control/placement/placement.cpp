@@ -254,7 +254,8 @@ bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& i
 }
 
 const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& proposer,
-                                          const DiskFilter& is_allowed, bool ignores_floor) {
+                                          const DiskFilter& is_allowed, bool ignores_floor,
+                                          const std::vector<const Disk*>* candidates) {
   const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
   const uint32_t floor_percent = context_.state.settings.space_floor_percent();
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
@@ -277,8 +278,12 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (get_reservable_bytes(disk) < volume.get_reserved_bytes() ? kLacksSpaceForFullCopy : 0);
     return Score{penalty, hash_copy(volume.id, disk.id)};
   };
-  // The usual result is a partner without a penalty, and a higher hash rules out most others.
   Choice best;
+  if (candidates != nullptr) {
+    for (const Disk* disk : *candidates) consider_disk(*disk, get_score, best);
+    return best.disk;
+  }
+  // The usual result is a partner without a penalty, and a higher hash rules out most others.
   for (const DiskId id : get_partners(proposer)) {
     if (best.disk != nullptr && Score{0, hash_copy(volume.id, id)} >= best.score) continue;
     consider_disk(context_.get_disk(id), get_score, best);

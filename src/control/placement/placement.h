@@ -61,8 +61,10 @@ class Placement {
   // Both return null if no disk qualifies, and never a disk that has a copy of `volume`, except
   // that the target of a rebuild may be a retained copy without a reservation.
   const Disk* choose_copy_target(const Volume& volume, const Disk& remaining_member);
+  // With `candidates`, it considers no other disk.
   const Disk* choose_empty_buddy(const Volume& volume, const Disk& proposer,
-                                 const DiskFilter& is_allowed, bool ignores_floor = false);
+                                 const DiskFilter& is_allowed, bool ignores_floor = false,
+                                 const std::vector<const Disk*>* candidates = nullptr);
 
  private:
   // Lower is better. The first element is a penalty, and the second a load.

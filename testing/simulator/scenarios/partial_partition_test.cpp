@@ -120,7 +120,19 @@ TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateAmong300Servers) {
   start_cluster(make_stall_options(/*server_count=*/300));
   cluster->run_for(3s);
   isolate_pair_except_from(*list_spares_in_primary_rack().back());
-  check_known_stall(measure_stall(), "above 256 disks, servers without a link are tried in turn");
+  EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
+}
+
+TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateInAnotherRackAmong300Servers) {
+  start_cluster(make_stall_options(/*server_count=*/300));
+  cluster->run_for(3s);
+  const auto& primary = old_primary->get_loop_options().front();
+  const std::vector<const SimulatedServer*> spares = list_spare_servers();
+  isolate_pair_except_from(**std::ranges::find_if(spares, [&](const SimulatedServer* server) {
+    const auto& options = server->get_loop_options().front();
+    return options.zone == primary.zone && options.rack != primary.rack;
+  }));
+  EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
 }
 
 TEST_F(PartialPartitionTest, SurvivorThatReachesOnlyTheStandbysGetsAFailover) {
