@@ -194,3 +194,25 @@ def test_renewed_permit_admits_no_client_after_its_handover(cluster):
             assert destination.write(0x23)
             cluster.run("volume", "allow-handover", "disk")
             assert try_write(cluster.get_uri("disk"), 0x33)
+
+
+@pytest.mark.parametrize("options", [
+    pytest.param({}, id="local"),
+    pytest.param({"multi_connection": "never"}, id="remote",
+                 marks=known_bug("the killed destination may still reconnect"))])
+def test_repeated_migration_with_the_same_tag_writes_after_a_revocation(cluster, options):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third", **options) as second,
+          start_qemu(first, export_name="disk+vm") as source):
+        assert source.write(1)
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(second, export_name="disk+vm") as killed_destination:
+            assert "read 4096/4096" in killed_destination.run("read 0 4k")
+        cluster.run("volume", "allow-handover", "disk", "--revoke")
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(second, export_name="disk+vm") as destination:
+            assert "read 4096/4096" in destination.run("read 0 4k")
+            assert source.write(2)
+            is_written = destination.write(3)
+            assert source.write(4) != is_written
+    with check_known_bug():
+        assert is_written

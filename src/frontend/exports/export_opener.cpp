@@ -49,6 +49,14 @@ bool is_last_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& in
          });
 }
 
+// Whether `session` is that of a tag which has not written here, and whose process has ended.
+bool is_unused_tag_session(const GatewayOptions& options, const Session& session) {
+  const SessionRecord& record = session.record;
+  return !record.tag.empty() && record.make_client_record().has_written == 0 &&
+         session.is_durable && session.sockets.empty() && !is_anonymous(options, record) &&
+         get_peer_state(options, record) == ProcessState::kEnded;
+}
+
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -139,7 +147,7 @@ void ExportOpener::advance_opening(Opening opening) {
 
   OpenVolume* const volume = opening->target->volume;
   const VolumeInfo info = opening->target->data->get_info();
-  const SessionList candidates = matcher.list_candidates(sessions);
+  SessionList candidates = matcher.list_candidates(sessions);
   if (!candidates.empty() && !opening->is_owner_current) {
     const bool has_no_writer = std::ranges::any_of(sessions, &Session::is_idle_holder) &&
                                !has_writable_connection(sessions, info);
@@ -147,6 +155,17 @@ void ExportOpener::advance_opening(Opening opening) {
         /*is_idle=*/false, has_no_writer,
         make_step_callback<AttachmentStatus>(
             opening, [opening](const auto&) { opening->is_owner_current = true; }));
+  }
+  // If that tag has become the last writer elsewhere, the client gets what a gateway without a
+  // session would give it. The session's old claim would fail a migration's first write.
+  if (volume != nullptr && candidates.size() == 1 &&
+      is_same_export(candidates.front()->record, info) &&
+      is_unused_tag_session(context_.options, *candidates.front())) {
+    if (!opening->grant) return request_claim(opening, candidates);
+    if (is_last_writer(opening->record.key, *opening->grant, info)) {
+      if (!opening->request.is_query) context_.sessions.remove_session(*candidates.front());
+      candidates.clear();
+    }
   }
   for (const auto& candidate : candidates) {
     if (const Result<> result = matcher.check_candidate(*candidate, info); !result) {
