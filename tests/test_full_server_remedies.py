@@ -59,8 +59,6 @@ def test_drain_of_a_full_server_starts_at_once(full_retained_copy):
         assert result.returncode == 0, f"{server} keeps its copy"
 
 
-@known_bug("a full XFS refuses to allocate an allocated range, so a restart loses the reserves",
-           is_intermittent=True)
 def test_trim_succeeds_after_restarts_on_a_full_xfs(create_mounted_cluster):  # noqa: F811
     if shutil.which("mkfs.xfs") is None:
         pytest.skip("creating an XFS needs xfsprogs")
@@ -74,6 +72,4 @@ def test_trim_succeeds_after_restarts_on_a_full_xfs(create_mounted_cluster):  # 
         fill_file_system(cluster, server)
         cluster.start(server)
         time.sleep(1)  # A full store starts with a checkpoint.
-        outcome = export.trim_range(index * 4 * KIB, 4 * KIB)
-        with check_known_bug():
-            assert outcome == "ok"
+        assert export.trim_range(index * 4 * KIB, 4 * KIB) == "ok"

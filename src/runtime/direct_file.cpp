@@ -1,6 +1,7 @@
 #include "runtime/direct_file.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
@@ -26,6 +27,26 @@ using FileStatus = struct statx;
 // Asking for a timestamp too would make the kernel update it, and the inode, at the next write.
 bool read_status(const std::string& path, FileStatus& status) {
   return statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_SIZE, &status) == 0;
+}
+
+// Whether every byte of the range has a disk block that no other file shares.
+bool is_range_allocated(const FileDescriptor& file, uint64_t offset_bytes, uint64_t size_bytes) {
+  const uint64_t end_bytes = offset_bytes + size_bytes;
+  while (offset_bytes < end_bytes) {
+    alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
+    auto* map = reinterpret_cast<fiemap*>(storage.data());
+    map->fm_start = offset_bytes;
+    map->fm_length = end_bytes - offset_bytes;
+    map->fm_extent_count = 1;
+    if (ioctl(file.get(), FS_IOC_FIEMAP, map) != 0 || map->fm_mapped_extents == 0) return false;
+    const fiemap_extent& extent = map->fm_extents[0];
+    if (extent.fe_logical > offset_bytes ||
+        (extent.fe_flags & (FIEMAP_EXTENT_UNKNOWN | FIEMAP_EXTENT_SHARED)) != 0) {
+      return false;
+    }
+    offset_bytes = extent.fe_logical + extent.fe_length;
+  }
+  return true;
 }
 
 struct FileState {
@@ -105,6 +126,11 @@ class Request : public std::enable_shared_from_this<Request> {
   void handle_result(int result) {
     if (!file_->descriptor.is_open()) return;
     if (result == -EINTR || result == -EAGAIN) return start();
+    // XFS needs free space for the whole range, even if all of it is already allocated.
+    if ((result == -ENOSPC || result == -EDQUOT) && parameters_.action == Action::kAllocate &&
+        is_range_allocated(file_->descriptor, parameters_.offset_bytes, parameters_.size_bytes)) {
+      return finish();
+    }
     if (result < 0) return fail(-result);
     remaining_.consume(result);
     parameters_.offset_bytes += result;
