@@ -3,11 +3,8 @@
 import time
 
 from harness import MIB, SECTOR
-from known_bugs import check_known_bug, known_bug
 
 
-@known_bug("a partial copy still counts as redundancy after its server's wait has ended",
-           is_intermittent=True)
 def test_writes_of_an_expired_temporary_buddy_are_copied(cluster):
     cluster.run("settings", "set", "server_wait_seconds=2", "outage_wait_seconds=2")
     buddy = cluster.create_volume("disk")["buddy"]
@@ -22,5 +19,4 @@ def test_writes_of_an_expired_temporary_buddy_are_copied(cluster):
         if copied_bytes := recopy["replay_bytes"] + recopy["full_copy_bytes"]:
             break
         time.sleep(0.5)
-    with check_known_bug():
-        assert copied_bytes > 0
+    assert copied_bytes > 0

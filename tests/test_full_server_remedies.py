@@ -48,15 +48,12 @@ def test_snapshot_deletion_frees_a_full_retained_copy(full_retained_copy):
         assert result.returncode == 0, f"{server} stays full"
 
 
-@known_bug("a draining server that is full or slow is awaited like an absent one",
-           is_intermittent=True)
 def test_drain_of_a_full_server_starts_at_once(full_retained_copy):
     cluster, server = full_retained_copy
     cluster.disable_latency_feedback()
     cluster.run("server-admin", "drain", server, "--no-wait")
     result = cluster.run("status", "--wait", TIMEOUT_SECONDS, check=False)
-    with check_known_bug():
-        assert result.returncode == 0, f"{server} keeps its copy"
+    assert result.returncode == 0, f"{server} keeps its copy"
 
 
 def test_trim_succeeds_after_restarts_on_a_full_xfs(create_mounted_cluster):  # noqa: F811

@@ -37,7 +37,6 @@ def wait_for_full_servers(cluster):
         time.sleep(0.2)
 
 
-@known_bug("the fill of an unreserved buddy ignores its disk's spare space", is_intermittent=True)
 def test_fill_after_a_lost_temporary_buddy_fills_no_disk(create_cluster):
     cluster = create_cluster("--servers", 5, *CLUSTER_OPTIONS)
     create_written_volume(cluster, "disk", 64, "server-1", "server-2")
@@ -48,8 +47,7 @@ def test_fill_after_a_lost_temporary_buddy_fills_no_disk(create_cluster):
     cluster.kill("server-3")
     cluster.run("server-admin", "remove", "server-3", "--force")
     full_servers = wait_for_full_servers(cluster)
-    with check_known_bug():
-        assert not full_servers
+    assert not full_servers
 
 
 @known_bug("a reservation is admitted on the space that a temporary buddy uses",
@@ -69,8 +67,6 @@ def test_volume_created_during_an_outage_can_be_written_whole(create_cluster):
             assert outcome == "ok"
 
 
-@known_bug("a replay has no space check, although snapshots have outgrown its target",
-           is_intermittent=True)
 def test_replay_of_grown_snapshots_fills_no_disk(create_cluster):
     cluster = create_cluster("--servers", 4, *CLUSTER_OPTIONS)
     create_written_volume(cluster, "other", 40, "server-2", "server-3")
@@ -83,8 +79,7 @@ def test_replay_of_grown_snapshots_fills_no_disk(create_cluster):
         cluster.write_volume(name, b"b" * 5 * MIB)
     cluster.start("server-2")
     full_servers = wait_for_full_servers(cluster)
-    with check_known_bug():
-        assert not full_servers
+    assert not full_servers
 
 
 @known_bug("a rollback starts although no temporary buddy has space for it")

@@ -305,6 +305,13 @@ void DiskService::update_condition() {
   schedule_poll();
 }
 
+bool DiskService::try_claim_fill_space(VolumeId volume, uint64_t size_bytes) {
+  spare_space_.record_write(volume, size_bytes);
+  if (size_bytes == 0 || get_space_shortage() == SpaceShortage::kNone) return true;
+  const VolumeView view = get_view(volume);
+  return !view.has_member(store_.get_disk_id()) || view.is_reserved(store_.get_disk_id());
+}
+
 VolumeView DiskService::get_view(VolumeId volume) const {
   const auto found = replicas_.get_replicas().find(volume);
   if (found == replicas_.get_replicas().end()) return {};

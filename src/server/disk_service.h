@@ -51,6 +51,7 @@ class DiskService final : private ReplicaHost {
   VolumeView get_view(VolumeId volume) const override;
   proto::ServerCondition get_condition() const override { return condition_; }
   SpaceShortage get_space_shortage() const override { return spare_space_.get_shortage(); }
+  bool try_claim_fill_space(VolumeId volume, uint64_t size_bytes) override;
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }

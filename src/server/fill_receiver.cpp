@@ -154,7 +154,8 @@ class FillReceiver::Source final : private Connection::Handler {
     } else if (!store_.can_write(data_bytes)) {
       flow_.wait_for_store();
       return false;
-    } else if (store_fill_chunk(owner_.host_, header, std::move(request.payload),
+    } else if (owner_.host_.try_claim_fill_space(header.volume, data_bytes) &&
+               store_fill_chunk(owner_.host_, header, std::move(request.payload),
                                 fill->second.has_stored_chunk)) {
       reply.permit.emplace(flow_.start_operation(data_bytes));
       reply.header.is_refused = 0;

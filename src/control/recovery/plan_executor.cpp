@@ -40,6 +40,12 @@ Duration get_directive_timeout(const VolumePlan& plan) {
   return is_restoration_directive(plan) ? kRestorationDirectiveTimeout : kDirectiveTimeout;
 }
 
+bool has_exhausted_spare_space(const RecoveryContext& context, const VolumeTask& task) {
+  return task.has_exhausted_spare_space ||
+         (task.unfinished_fill_target != DiskId{} &&
+          context.get_disk_status(task.unfinished_fill_target).lacks_spare_space);
+}
+
 }  // namespace
 
 PlanExecutor::PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalancer& rebalancer)
@@ -51,6 +57,8 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
     const VolumeTask& task = entry->second;
     hints.has_renewed_pair = task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
     hints.failure_count = task.failure_count;
+    hints.has_exhausted_spare_space =
+        has_exhausted_spare_space(context_, task) && !volume.is_member(task.unfinished_fill_target);
   }
   VolumePlan plan = plan_volume(inputs_, volume, hints);
   if (is_rejoin(plan) &&
@@ -78,6 +86,8 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   }
 
   VolumeTask& task = tasks_[id];
+  // The release of the target's copy returns its spare space.
+  task.has_exhausted_spare_space = has_exhausted_spare_space(context_, task);
   if (task.directive_epoch != Epoch{} && task.directive_epoch != volume->epoch) {
     task.directive_epoch = {};
     recent_directives_.erase(id);
@@ -220,6 +230,8 @@ bool PlanExecutor::start_fill(VolumeId volume, VolumeTask& task, const VolumePla
                .priority = plan.priority,
                .is_full_copy = plan.is_full_copy,
                .estimated_bytes = plan.estimated_bytes};
+  task.unfinished_fill_target = plan.target;
+  task.has_exhausted_spare_space = false;
   queue_.set_running(volume, true, now);
   ++counters_.started_fills;
   return true;
@@ -275,6 +287,7 @@ void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime 
   if (outcome == FillOutcome::kFailed) return back_off(volume, task, now);
   if (outcome == FillOutcome::kRecorded) {
     task.failure_count = 0;
+    task.unfinished_fill_target = {};
     failing_volumes_.erase(volume);
     ++counters_.finished_fills;
   }

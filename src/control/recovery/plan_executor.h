@@ -33,6 +33,9 @@ struct VolumeTask {
   // The epoch in which a move asked to renew the pair, or 0.
   Epoch renewal_epoch{};
   uint32_t failure_count = 0;
+  // The target of the last fill, unless that has been recorded.
+  DiskId unfinished_fill_target{};
+  bool has_exhausted_spare_space = false;  // See PlanHints.
   bool has_taken_step = false;
   MonotonicTime backoff_end_time;
   MonotonicTime retry_time;

@@ -112,6 +112,31 @@ TEST_F(PlannerTest, ReturnedBuddyGetsOnlyTheReplayAfterTheHoldDown) {
   EXPECT_TRUE(is_at_rest());
 }
 
+TEST_F(PlannerTest, UrgentFillUsesTheSpareSpaceOfOnlyOneDisk) {
+  replace_buddy();
+  full_disks.insert(all_disks.begin(), all_disks.end());
+  lose_disk(kC);
+  reconfigure(volume_, kA, kD, 1000);
+  run_for();
+  expect_fill(kA, kD, {900, 1000}, FillPriority::kUnderReplicated);
+  statuses[kD].lacks_spare_space = true;
+  run_for(2s);
+  EXPECT_TRUE(is_at_rest());
+
+  reconfigure(volume_, kA, kE, 1000);
+  statuses[kD].lacks_spare_space = false;
+  run_for(2s);
+  EXPECT_TRUE(is_at_rest());
+
+  constexpr DiskId kEmptyDisk{6};
+  full_disks.erase(kEmptyDisk);
+  run_for(2s);
+  commit_directive(kA, kEmptyDisk, 1000);
+  full_disks.insert(kEmptyDisk);  // The fill itself lowers the reservable space.
+  run_for(2s);
+  finish_fill(kA, kEmptyDisk, {900, 1000}, FillPriority::kUnderReplicated);
+}
+
 TEST_F(PlannerTest, CopyOnFailedDiskAllowsNoRelease) {
   replace_buddy();
   reconfigure(volume_, kA, kD, 1000);

@@ -81,6 +81,19 @@ class VolumePlanner {
            context_.get_reservable_bytes(disk, &volume_) >= volume_.get_reserved_bytes();
   }
 
+  // An absent disk cannot limit the growth of snapshots, so its reservations can exceed its
+  // capacity. The volumes that caused this leave the space to the others, unless the copy on `disk`
+  // lacks data that has no second copy.
+  bool has_outgrown_disk(DiskId disk) const {
+    const Disk& record = *context_.get_state().disks.find(disk);
+    return record.reserved_bytes >= record.capacity_bytes &&
+           volume_.get_lineage().held_bytes() > 0 && get_single_copy_ranges(disk).empty();
+  }
+
+  bool lacks_spare_space(DiskId disk) const {
+    return context_.get_disk_status(disk).lacks_spare_space;
+  }
+
   // The sequences that a fill may bring to `disk` in this configuration.
   SequenceRanges get_gap(DiskId disk) const {
     const SequenceRanges history = {{0, volume_.start_sequence}};
@@ -102,7 +115,15 @@ class VolumePlanner {
   }
 
   SequenceRanges get_single_copy_ranges(DiskId target) const {
-    return get_gap(target).subtract(context_.get_intact_copies().get_redundant_coverage(volume_));
+    const auto is_counted = [this](const Copy& copy) {
+      // No full copy replaces an expired partial copy while another copy is awaited.
+      const DiskAvailability& disk = get_disk(copy.disk);
+      return context_.get_intact_copies().is_intact(copy) &&
+             (has_base_data(copy) || disk.is_readable ||
+              disk.availability != Availability::kExpired);
+    };
+    return get_gap(target).subtract(
+        context_.get_state().get_redundant_coverage(volume_, is_counted));
   }
 
   // The complete, reachable member that is best placed to stay, or 0.
@@ -234,7 +255,7 @@ class VolumePlanner {
   }
 
   bool can_take_full_copy(DiskId disk) const {
-    return get_disk(disk).accepts_copies && has_space(disk);
+    return get_disk(disk).accepts_copies && has_space(disk) && !has_outgrown_disk(disk);
   }
 
   // A stable disk with space outside the zone of `survivor`, or 0.
@@ -242,7 +263,7 @@ class VolumePlanner {
     if (context_.get_state().zone_names.size() == 1) return {};
     const auto is_suitable = [&](DiskId disk) {
       return disk != DiskId{} && !is_same_zone(survivor, disk) && can_take_full_copy(disk) &&
-             !context_.get_disk_status(disk).lacks_spare_space &&
+             !lacks_spare_space(disk) &&
              !context_.get_state().disks.find(disk)->is_unverified(volume_);
     };
     for (const Copy& copy : volume_.copies) {
@@ -278,7 +299,8 @@ class VolumePlanner {
   // While `is_waiting`, a full copy continues only on the buddy.
   DiskId choose_reserved_copy(DiskId survivor, bool is_waiting) const {
     const DiskId buddy = volume_.get_other_member(survivor);
-    const bool is_buddy_eligible = is_reserved(buddy) && get_disk(buddy).is_writable;
+    const bool is_buddy_eligible =
+        is_reserved(buddy) && get_disk(buddy).is_writable && !has_outgrown_disk(buddy);
     if (is_buddy_eligible && has_base_data(*volume_.find_copy(buddy))) return buddy;
     const bool is_replay_enabled =
         context_.get_state().settings.recovery_policy() <= proto::POLICY_WAIT_FOR_BUDDY;
@@ -291,6 +313,7 @@ class VolumePlanner {
       if (volume_.is_member(copy.disk) || !copy.is_reserved || !can_pair(survivor, copy.disk))
         continue;
       if (get_disk(copy.disk).availability != Availability::kStable) continue;
+      if (has_outgrown_disk(copy.disk)) continue;
       if (has_base_data(copy) ? !is_replay_enabled : is_waiting) continue;
       if (is_leaving(copy.disk) && (is_buddy_eligible || !has_base_data(copy))) continue;
       const uint64_t bytes = sizes_.estimate_missing_bytes(volume_, copy.disk);
@@ -304,6 +327,8 @@ class VolumePlanner {
     DiskId best{};
     for (const Copy& copy : volume_.copies) {
       if (!can_pair(survivor, copy.disk) || !has_base_data(copy)) continue;
+      // A slow or full disk that is being drained needs the full copy even if it recovers.
+      if (get_disk(copy.disk).is_draining && get_disk(copy.disk).is_readable) continue;
       const Availability availability = get_disk(copy.disk).availability;
       if (availability == Availability::kHeldDown) return copy.disk;
       if (availability == Availability::kAwaited) best = copy.disk;
@@ -337,8 +362,15 @@ class VolumePlanner {
       if (target == DiskId{}) return make_wait(WaitReason::kAbsentCopy, awaited);
       return plan_step(PlanStep::kReconfigure, survivor, target, FillPriority::kDrain);
     }
-    VolumePlan plan =
-        plan_fill(buddy, ranges, is_urgent ? FillPriority::kUnderReplicated : FillPriority::kDrain);
+    const FillPriority priority = is_urgent ? FillPriority::kUnderReplicated : FillPriority::kDrain;
+    // The fill has no reservation, and its size is unknown. So it may use the spare space of one
+    // disk, and after that only a disk that could store the whole volume.
+    if (lacks_spare_space(buddy) || (hints_.has_exhausted_spare_space && !has_space(buddy))) {
+      const DiskId target = context_.choose_copy_target(volume_, survivor);
+      if (target == DiskId{} || lacks_spare_space(target)) return make_wait(WaitReason::kNoSpace);
+      return plan_step(PlanStep::kReconfigure, survivor, target, priority);
+    }
+    VolumePlan plan = plan_fill(buddy, ranges, priority);
     plan.estimated_bytes = sizes_.estimate_changed_bytes(volume_, ranges);
     return plan;
   }

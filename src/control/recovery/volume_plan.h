@@ -63,6 +63,8 @@ struct PlanHints {
   bool has_renewed_pair = false;
   // Consecutive failures. They select another source.
   uint32_t failure_count = 0;
+  // The last fill has used up the spare space of a former member without finishing.
+  bool has_exhausted_spare_space = false;
 };
 
 struct PlanInputs {
