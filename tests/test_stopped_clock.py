@@ -3,7 +3,6 @@
 import subprocess
 
 from harness import KIB, MIB
-from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
 # Stops CLOCK_BOOTTIME while the file $CLOCK_STOP_PATH exists.
@@ -24,7 +23,6 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-@known_bug("a buddy that echoes pings but stores no entry is never replaced", is_intermittent=True)
 def test_writes_continue_when_the_clock_of_the_buddy_stops(create_cluster, scratch_directory,
                                                            monkeypatch):
     library = scratch_directory / "clock.so"
@@ -44,5 +42,4 @@ def test_writes_continue_when_the_clock_of_the_buddy_stops(create_cluster, scrat
     (scratch_directory / buddy).touch()
     outcome, _ = export.fill_range(0, 64 * MIB, b"b", step_bytes=64 * KIB)
     (scratch_directory / buddy).unlink()
-    with check_known_bug():
-        assert outcome == "ok"
+    assert outcome == "ok"

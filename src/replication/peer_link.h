@@ -33,6 +33,8 @@ class PeerLink {
   virtual proto::ServerCondition get_condition() const = 0;
   // Of the peer's disk.
   virtual SpaceShortage get_space_shortage() const = 0;
+  // The frames that have arrived for any volume, which excludes pings and echoes.
+  virtual uint64_t get_received_message_count() const = 0;
 
   // Sends a heartbeat at the end of this loop iteration, and notifies the replica of `volume` when
   // get_echoed_number() has reached the result. Every Leave that the peer has sent in the current

@@ -379,6 +379,8 @@ PairReport Replica::make_report() const {
     partner_health =
         std::max(partner_link_->get_health(), is_lagging ? Health::kDegraded : Health::kHealthy);
   }
+  if (primary != nullptr && primary->is_buddy_stalled())
+    partner_health = std::max(partner_health, Health::kDegraded);
   if (primary != nullptr && primary->awaits_spare_space())
     partner_health = std::max(partner_health, Health::kBlocked);
   // A new volume has no data that a rollback could have lost.

@@ -197,6 +197,7 @@ void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
                proto::ServerCondition_IsValid(static_cast<int>(heartbeat.condition));
     if (is_valid) handle_heartbeat(heartbeat);
   } else {
+    ++received_message_count_;
     is_valid = context_.on_frame(acquire_handle(), frame);
   }
   if (!is_valid) {

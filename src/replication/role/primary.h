@@ -32,6 +32,7 @@ class Primary {
   bool awaits_spare_space() const;
   // See PrimaryLog.
   bool is_tail_unacknowledged() const { return log_.is_tail_unacknowledged(); }
+  bool is_buddy_stalled() const { return log_.is_buddy_stalled(); }
   bool is_blocked_by_full_buddy() const { return log_.find_blocking_entry() != nullptr; }
 
   void handle_request(PendingRequest request);

@@ -12,6 +12,8 @@ namespace {
 
 // Shorter than kServerHoldTimeout, so that a write is withdrawn before it is reported as failed.
 constexpr Duration kFullBuddyTimeout = 1s;
+// Longer than a server takes to report a hung disk, and shorter than kStallBound.
+constexpr Duration kStalledBuddyTimeout = 3s;
 
 }  // namespace
 
@@ -48,6 +50,23 @@ const LogEntry* PrimaryLog::find_blocking_entry() const {
   }
   const LogEntry& entry = copy.tail.front();
   return entry.kind == EntryKind::kWrite || entry.kind == EntryKind::kZero ? &entry : nullptr;
+}
+
+bool PrimaryLog::is_buddy_stalled() const {
+  return stall_duration_ >= kStalledBuddyTimeout;
+}
+
+void PrimaryLog::update_stall_duration() {
+  const MonotonicTime now = runtime_.get_time();
+  // A pause of this process is no evidence against the buddy.
+  const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kHeartbeatInterval);
+  const uint64_t message_count = link_->get_received_message_count();
+  if (std::exchange(polled_message_count_, message_count) != message_count ||
+      buddy_durable_sequence_ >= get_copy().get_last_sequence()) {
+    stall_duration_ = {};
+  } else if (link_->get_health() == Health::kHealthy && !link_->is_lagging()) {
+    stall_duration_ += elapsed;
+  }
 }
 
 bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
@@ -93,6 +112,7 @@ void PrimaryLog::handle_store_progress() {
 
 void PrimaryLog::poll() {
   commit_entries();
+  update_stall_duration();
   const bool has_progressed =
       std::exchange(polled_buddy_sequence_, buddy_durable_sequence_) != buddy_durable_sequence_;
   if (has_progressed || get_copy().tail.empty() || !is_buddy_full() || !link_->is_reachable())

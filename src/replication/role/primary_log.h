@@ -54,6 +54,9 @@ class PrimaryLog {
   // The write or zeroing that a full buddy has left unstored for kFullBuddyTimeout, or null. Every
   // later entry waits for it, so the epoch must end.
   const LogEntry* find_blocking_entry() const;
+  // For kStalledBuddyTimeout, the buddy has lacked an entry and sent no message for any volume,
+  // although it echoes pings in time and reports a healthy disk. No queue explains that.
+  bool is_buddy_stalled() const;
 
   // If false, an acknowledgement or on_writable will follow, unless a member lacks space.
   bool can_append(EntryKind kind, uint64_t block_count);
@@ -68,6 +71,7 @@ class PrimaryLog {
 
  private:
   bool is_joined() const { return joined_session_ != 0 && joined_session_ == link_->get_session(); }
+  void update_stall_duration();
   void forward_view();
   void forward_unreplicated_view();
   void send_entry(const LogEntry& entry);
@@ -92,6 +96,9 @@ class PrimaryLog {
   // When poll() last found that the buddy was not full, lacked nothing, or had progressed.
   MonotonicTime unblocked_time_ = runtime_.get_time();
   Sequence polled_buddy_sequence_ = 0;
+  uint64_t polled_message_count_ = 0;
+  MonotonicTime poll_time_ = runtime_.get_time();
+  Duration stall_duration_{};
   Sequence sent_watermark_;
   MonotonicTime last_send_time_{};
   BuddyLoad buddy_load_;
