@@ -59,6 +59,10 @@ std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
     started->get_future().wait();
   } else if (command == "detach") {
     volumes.at(name).detach();
+  } else if (command == "detach_concurrently") {
+    auto other_detach = std::async(std::launch::async, [&] { volumes.at(name).detach(); });
+    volumes.at(name).detach();
+    other_detach.get();
   } else if (command == "destroy") {
     volumes.erase(name);
   } else {

@@ -102,6 +102,15 @@ def test_detach_can_be_repeated_after_a_timeout(cluster, start_client):
     assert start_client().call_method("attach_volume", "disk") == "ok"
 
 
+def test_concurrent_detaches_both_succeed(start_client):
+    client = start_client()
+    client.attach_volume("disk")
+    # The client's thread is blocked until both calls have begun.
+    assert client.call_method("start_slow_callback", "disk") == "ok"
+    assert client.call_method("detach_concurrently", "disk") == "ok"
+    assert start_client().call_method("attach_volume", "disk") == "ok"
+
+
 def test_size_lookup_of_a_snapshot_is_correct_or_fails(cluster, start_client):
     cluster.run("snapshot", "create", "disk@first")
     result = start_client().call_method("look_up_size_bytes", "disk@first")

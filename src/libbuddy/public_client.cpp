@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "admin/snapshot_requests.h"
 #include "buddy/client.h"
@@ -64,6 +65,8 @@ struct Volume::State {
   std::shared_ptr<ClientThread> thread;
   std::shared_ptr<AttachedVolume> volume;
   CallbackCount pending_count = std::make_shared<CallbackCount::element_type>();
+  // Of the calls of detach() that share the pending detach. Only the client's thread uses this.
+  std::vector<AttachedVolume::Callback<void>> detach_callbacks;
 };
 
 Volume::Volume(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -140,8 +143,14 @@ std::vector<ChangedRange> Volume::get_changes(const std::string& earlier_name,
 }
 
 void Volume::detach() {
-  state_->thread->call_and_wait<void>(
-      [this](auto callback) { state_->volume->detach(std::move(callback)); });
+  state_->thread->call_and_wait<void>([state = state_.get()](auto callback) {
+    state->detach_callbacks.emplace_back(std::move(callback));
+    if (state->detach_callbacks.size() > 1) return;
+    state->volume->detach([state](const Result<>& result) {
+      for (const auto& waiting_callback : std::exchange(state->detach_callbacks, {}))
+        waiting_callback(result);
+    });
+  });
 }
 
 void Volume::read_async(uint64_t offset_bytes, std::span<std::byte> destination,
