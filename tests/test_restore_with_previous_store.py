@@ -1,0 +1,42 @@
+"""A store that was replaced before the backup says nothing about the volumes of its successor."""
+
+from control_plane import destroy_control_plane, has_finding, restore_control_plane
+from harness import SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
+
+
+def wait_for_servers(cluster):
+    wait_until(lambda: all(server["state"] == "up" for server in cluster.get_servers().values()),
+               "every server is up")
+
+
+@known_bug("a server's previous store satisfies the inventory of a restore")
+def test_previous_store_does_not_satisfy_the_inventory(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    stores = {name: cluster.directory / "data" / name / "loop-0.store"
+              for name in cluster.get_processes("server")}
+    cluster.create_volume("first", "1M")
+    cluster.write_volume("first", SECTOR)  # Both stores then record the cluster's identifier.
+    cluster.run("volume", "delete", "first", "--force")
+    cluster.stop(*stores)
+    for name, store in stores.items():
+        store.rename(cluster.directory / f"previous-{name}")
+    cluster.start(*stores)
+    wait_for_servers(cluster)
+    backup = cluster.directory / "control.backup"
+    cluster.run("control", "backup", backup)
+    cluster.create_volume("later", "1M")
+    cluster.write_volume("later", SECTOR)
+
+    destroy_control_plane(cluster)
+    cluster.kill(*stores)
+    for name, store in stores.items():
+        (cluster.directory / f"previous-{name}").rename(store)
+    restore_control_plane(cluster, backup)
+    cluster.start(*stores)
+    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
+    wait_for_servers(cluster)
+    result = cluster.run("control", "confirm", check=False)
+    with check_known_bug():
+        assert result.returncode != 0
+    assert all(name in result.stderr for name in stores)
