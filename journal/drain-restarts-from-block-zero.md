@@ -23,3 +23,9 @@ Rejected without building:
 ## Test
 
 `test_drain_keeps_its_progress_when_a_member_restarts`, and `SnapshotKeepsTheEndOfAnUnfinishedPrecopy`.
+
+## A target that no member reaches
+
+The same model read that a drain keeps its target for as long as the leader hears it. After four consecutive failures, which
+is about a minute of stalled fills, a drain now chooses a disk that has not failed, and a rebalancing move ends. Without
+another candidate, the target and its progress stay. Test: `DrainReplacesTargetsThatNoFillReaches`.

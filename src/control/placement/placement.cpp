@@ -165,9 +165,11 @@ std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint
 
 const Disk* Placement::choose_reserved_partner(
     const Disk& member, uint64_t size_bytes, const Volume* volume,
-    const std::function<uint64_t(const Disk&)>& get_bias_bytes) {
+    const std::function<uint64_t(const Disk&)>& get_bias_bytes,
+    std::span<const DiskId> excluded_disks) {
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
-    if (disk.server == member.server) return std::nullopt;
+    if (disk.server == member.server || std::ranges::count(excluded_disks, disk.id) > 0)
+      return std::nullopt;
     if (volume != nullptr && !can_take_full_copy(*volume, disk)) return std::nullopt;
     const std::optional<double> load = get_load_after_reserving(disk, size_bytes, volume);
     if (!load) return std::nullopt;
@@ -237,11 +239,14 @@ void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
   get_pending_load(*pair.buddy).reserved_bytes -= size_bytes;
 }
 
-const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member) {
+const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member,
+                                          std::span<const DiskId> excluded_disks) {
   return choose_reserved_partner(
-      remaining_member, volume.get_reserved_bytes(), &volume, [&](const Disk&) {
+      remaining_member, volume.get_reserved_bytes(), &volume,
+      [&](const Disk&) {
         return context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1);
-      });
+      },
+      excluded_disks);
 }
 
 bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {

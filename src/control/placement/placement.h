@@ -60,7 +60,8 @@ class Placement {
 
   // Both return null if no disk qualifies, and never a disk that has a copy of `volume`, except
   // that the target of a rebuild may be a retained copy without a reservation.
-  const Disk* choose_copy_target(const Volume& volume, const Disk& remaining_member);
+  const Disk* choose_copy_target(const Volume& volume, const Disk& remaining_member,
+                                 std::span<const DiskId> excluded_disks);
   // With `candidates`, it considers no other disk.
   const Disk* choose_empty_buddy(const Volume& volume, const Disk& proposer,
                                  const DiskFilter& is_allowed, bool ignores_floor = false,
@@ -96,7 +97,8 @@ class Placement {
                                                  const Volume* volume = nullptr);
   // `get_bias_bytes` adds to a disk's load.
   const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes, const Volume* volume,
-                                      const std::function<uint64_t(const Disk&)>& get_bias_bytes);
+                                      const std::function<uint64_t(const Disk&)>& get_bias_bytes,
+                                      std::span<const DiskId> excluded_disks = {});
   void refresh_shared_bytes();
 
   LeaderContext& context_;

@@ -131,8 +131,10 @@ const std::vector<DiskId>& CopyOperations::get_partners(DiskId disk) const {
   return placement_.get_partners(context_.get_disk(disk));
 }
 
-DiskId CopyOperations::choose_copy_target(const Volume& volume, DiskId remaining_member) {
-  const Disk* target = placement_.choose_copy_target(volume, context_.get_disk(remaining_member));
+DiskId CopyOperations::choose_copy_target_except(const Volume& volume, DiskId remaining_member,
+                                                 std::span<const DiskId> excluded_disks) {
+  const Disk* target =
+      placement_.choose_copy_target(volume, context_.get_disk(remaining_member), excluded_disks);
   return target == nullptr ? DiskId{} : target->id;
 }
 

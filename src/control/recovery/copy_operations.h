@@ -44,7 +44,8 @@ class CopyOperations final : public RecoveryContext {
   bool are_disks_idle(VolumeId volume) const override;
   uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const override;
   const std::vector<DiskId>& get_partners(DiskId disk) const override;
-  DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) override;
+  DiskId choose_copy_target_except(const Volume& volume, DiskId remaining_member,
+                                   std::span<const DiskId> excluded_disks) override;
   bool reserve_copy(VolumeId volume, DiskId disk) override;
   bool release_copy(VolumeId volume, DiskId disk) override;
   // Like release_copy, with the caller's choice of the other copies that count.

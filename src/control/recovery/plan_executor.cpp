@@ -11,6 +11,8 @@ constexpr Duration kBusyRetryDelay = 100ms;
 constexpr Duration kMinBackoff = 200ms;
 constexpr Duration kMaxBackoff = 20s;
 constexpr uint32_t kMinReportedFailureCount = 3;
+// Each member has then been the source twice.
+constexpr uint32_t kFailuresPerTarget = 4;
 // A little longer than the core repeats a directive.
 constexpr Duration kDirectiveTimeout = 6s;
 // Several attempts to restore service fit in the stall bound.
@@ -46,6 +48,14 @@ bool has_exhausted_spare_space(const RecoveryContext& context, const VolumeTask&
           context.get_disk_status(task.unfinished_fill_target).lacks_spare_space);
 }
 
+void record_failed_target(VolumeTask& task) {
+  const DiskId target = task.unfinished_fill_target;
+  if (target == DiskId{}) return;
+  // Every candidate has failed, so the others get another attempt.
+  if (std::ranges::count(task.failed_targets, target) > 0) task.failed_targets.clear();
+  task.failed_targets.push_back(target);
+}
+
 }  // namespace
 
 PlanExecutor::PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalancer& rebalancer)
@@ -57,6 +67,7 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
     const VolumeTask& task = entry->second;
     hints.has_renewed_pair = task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
     hints.failure_count = task.failure_count;
+    hints.failed_targets = task.failed_targets;
     hints.has_exhausted_spare_space =
         has_exhausted_spare_space(context_, task) && !volume.is_member(task.unfinished_fill_target);
   }
@@ -257,6 +268,7 @@ void PlanExecutor::back_off(VolumeId volume, VolumeTask& task, MonotonicTime now
   queue_.remove(volume);
   schedule_retry(volume, task.backoff_end_time);
   if (task.failure_count >= kMinReportedFailureCount) failing_volumes_.insert(volume);
+  if (task.failure_count % kFailuresPerTarget == 0) record_failed_target(task);
   ++counters_.failed_steps;
 }
 
@@ -276,6 +288,7 @@ RunningFill* PlanExecutor::find_fill(VolumeId volume, Epoch number) {
 
 void PlanExecutor::record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now) {
   tasks_.at(volume).failure_count = 0;
+  tasks_.at(volume).failed_targets.clear();
   failing_volumes_.erase(volume);
   queue_.record_progress(volume, added_bytes, now);
 }
@@ -287,6 +300,7 @@ void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime 
   if (outcome == FillOutcome::kFailed) return back_off(volume, task, now);
   if (outcome == FillOutcome::kRecorded) {
     task.failure_count = 0;
+    task.failed_targets.clear();
     task.unfinished_fill_target = {};
     failing_volumes_.erase(volume);
     ++counters_.finished_fills;

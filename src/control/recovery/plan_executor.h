@@ -33,6 +33,7 @@ struct VolumeTask {
   // The epoch in which a move asked to renew the pair, or 0.
   Epoch renewal_epoch{};
   uint32_t failure_count = 0;
+  std::vector<DiskId> failed_targets;  // See PlanHints.
   // The target of the last fill, unless that has been recorded.
   DiskId unfinished_fill_target{};
   bool has_exhausted_spare_space = false;  // See PlanHints.

@@ -390,6 +390,20 @@ TEST_F(PlannerTest, DrainPreCopiesBeforeItSwapsAndKeepsItsTargetAcrossTerms) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
 }
 
+TEST_F(PlannerTest, DrainReplacesTargetsThatNoFillReaches) {
+  full_disks.insert(all_disks.begin(), all_disks.end());
+  for (const DiskId disk : {kC, kD, kE}) full_disks.erase(disk);
+  set_mode(kA, proto::MODE_DRAINING);
+  run_for();
+  commit_directive(kB, kA, 1000);
+  for (const DiskId target : {kC, kD, kE, kC}) {
+    ASSERT_TRUE(world.run_until(
+        [&] { return fills.contains(volume_.id) && fills[volume_.id].second.target == target; },
+        10min));
+  }
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, kC));
+}
+
 TEST_F(PlannerTest, RepairGoesAheadOfADrain) {
   set_mode(kA, proto::MODE_DRAINING);
   run_for();

@@ -83,7 +83,11 @@ class RecoveryContext {
   virtual const std::vector<DiskId>& get_partners(DiskId disk) const = 0;
   // The best disk for a new whole copy that will pair with `remaining_member`: usable, with space,
   // without a copy of the volume, a partner and in another zone where possible. 0 if there is none.
-  virtual DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) = 0;
+  DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) {
+    return choose_copy_target_except(volume, remaining_member, {});
+  }
+  virtual DiskId choose_copy_target_except(const Volume& volume, DiskId remaining_member,
+                                           std::span<const DiskId> excluded_disks) = 0;
 
   // Durably reserves the volume's size on `disk`, adding a copy without coverage if it has none.
   // The space counts at once, and on_volume_changed follows. False if busy or out of space.

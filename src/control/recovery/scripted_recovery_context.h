@@ -140,10 +140,11 @@ class ScriptedRecoveryContext : public RecoveryContext {
   }
   const std::vector<DiskId>& get_partners(DiskId /*disk*/) const override { return all_disks; }
 
-  DiskId choose_copy_target(const Volume& volume, DiskId /*remaining_member*/) override {
+  DiskId choose_copy_target_except(const Volume& volume, DiskId /*remaining_member*/,
+                                   std::span<const DiskId> excluded_disks) override {
     const auto disk = std::ranges::find_if(all_disks, [&](DiskId candidate) {
       return volume.find_copy(candidate) == nullptr && statuses[candidate].is_reachable &&
-             !full_disks.contains(candidate);
+             !full_disks.contains(candidate) && std::ranges::count(excluded_disks, candidate) == 0;
     });
     return disk == all_disks.end() ? DiskId{} : *disk;
   }

@@ -390,7 +390,7 @@ class VolumePlanner {
       const bool can_start = is_drain || (get_disk(target).accepts_copies && has_space(target));
       return can_start ? plan_step(PlanStep::kReserve, survivor, target, priority) : VolumePlan{};
     }
-    if (!can_continue_move(target)) return {};
+    if (!can_continue_move(target) || (!is_drain && has_failed_as_target(target))) return {};
     if (!get_disk(target).is_writable) return make_wait(WaitReason::kAbsentCopy, target);
 
     if (const SequenceRanges gap = get_gap(target); !gap.empty()) {
@@ -447,14 +447,25 @@ class VolumePlanner {
     return !disk.is_draining && (disk.is_writable || is_recently_absent(target));
   }
 
+  bool has_failed_as_target(DiskId disk) const {
+    return std::ranges::count(hints_.failed_targets, disk) > 0;
+  }
+
+  // A failed target is the last choice, because the members may be unable to reach it.
   DiskId choose_drain_target(DiskId survivor) const {
+    DiskId failed_target{};
     for (const Copy& copy : volume_.copies) {
       if (!volume_.is_member(copy.disk) && copy.is_reserved && can_pair(survivor, copy.disk) &&
           can_continue_move(copy.disk)) {
-        return copy.disk;
+        if (!has_failed_as_target(copy.disk)) return copy.disk;
+        failed_target = copy.disk;
       }
     }
-    return context_.choose_copy_target(volume_, survivor);
+    const DiskId target =
+        context_.choose_copy_target_except(volume_, survivor, hints_.failed_targets);
+    if (target != DiskId{} || hints_.failed_targets.empty()) return target;
+    return failed_target != DiskId{} ? failed_target
+                                     : context_.choose_copy_target(volume_, survivor);
   }
 
   // During a repair, a redundant copy stays as long as it may yet save work or restore service.

@@ -4,6 +4,7 @@
 // calls it again after every change, so no step depends on remembering an earlier one.
 
 #include <optional>
+#include <span>
 
 #include "control/recovery/copy_sizes.h"
 #include "control/recovery/disk_availability.h"
@@ -63,6 +64,8 @@ struct PlanHints {
   bool has_renewed_pair = false;
   // Consecutive failures. They select another source.
   uint32_t failure_count = 0;
+  // The disks to which fills have repeatedly failed, since the last progress.
+  std::span<const DiskId> failed_targets;
   // The last fill has used up the spare space of a former member without finishing.
   bool has_exhausted_spare_space = false;
 };
