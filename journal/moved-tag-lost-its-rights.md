@@ -5,10 +5,12 @@
 | symptom | cause | fix |
 | --- | --- | --- |
 | Another client took the volume while the moved guest only read | Its new session attached only at a write | The gateway sets `kMovedOwnerFlag` while that session is connected, and the primary counts it as a writer |
-| A source that moved gave the destination `EPERM` | Its claim was a standby's | If the holder is disconnected and a standby with another identity exists, the tag's owner number is below the permit's |
+| A repeated permit outlived the handover of a moved source, and a second VM with its tag fenced it | Two checks knew only the attached holder | Both count the moved one too |
 
-A destination that keeps the tag can get that claim too. So the source's writes do not void it, and it may fence a connected writer,
-which uses up the permit. If the source has left before that destination's first write, the permit stays in force.
+**Undone.** A source that moves under a permit gets a standby's claim, so its write gives the destination `EPERM`. A fix guessed that the
+owner's tag is the source if the holder is disconnected and another standby exists. The model that tested this change showed that any reader
+made the guess wrong for a destination that keeps the tag. The permit then survived, and a third VM fenced the migrated guest
+(`test_nbd_kept_tags.py`). That is worse, so `test_standby_survives_a_move_of_the_holder` is an expected failure again.
 
 The first version covered only tags. That tester's random model of the one-writer rule then showed the same loss three times in 125 runs,
 for untagged processes that had moved or whose session file was deleted. The session now stores that it continues the last writer, in a
@@ -21,7 +23,7 @@ gateway. While a tag has such a second session, a new primary delays other write
 **Not built.** Attaching at the open would let `qemu-img info` with a guest's tag fence that guest. Attaching under the old owner
 number would displace the first gateway, which would not know that it has to attach again.
 
-**Tests.** `test_moved_guest_keeps_*` and `test_standby_survives_a_move_of_the_holder` fail on de6a1c4.
+**Tests.** `test_moved_guest_keeps_*` fails on de6a1c4.
 `test_destination_with_the_tag_of_a_disconnected_source_uses_up_the_permit` passes before and after.
 
 ## What has no fix

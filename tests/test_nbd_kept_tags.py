@@ -65,37 +65,30 @@ def start_destination_beside_reader(cluster, gateway):
         yield destination
 
 
-@known_bug("a destination that keeps the tag counts as the moved source", is_intermittent=True)
 @pytest.mark.usefixtures("idle_source")
 def test_destination_with_an_idle_sources_tag_uses_up_the_permit(cluster, destination_gateway):
     with start_destination_beside_reader(cluster, destination_gateway) as destination:
         assert destination.write(0x22)
         has_other_written = try_write(cluster.get_uri("disk+other"), 0xaa)
-    with check_known_bug():
-        assert not has_other_written
+    assert not has_other_written
 
 
-@known_bug("the claim of a possibly moved source names no permit", is_intermittent=True)
 def test_revoked_destination_cannot_use_a_later_permit(cluster, idle_source, destination_gateway):
     with start_destination_beside_reader(cluster, destination_gateway) as destination:
         cluster.run("volume", "allow-handover", "disk", "--revoke")
         assert idle_source.write(0x12)
         cluster.run("volume", "allow-handover", "disk")
         has_destination_written = destination.write(0xaa)
-    with check_known_bug():
-        assert not has_destination_written
+    assert not has_destination_written
 
 
-@known_bug("the source's first write voids the claim of a destination that keeps the tag")
 def test_destination_survives_a_moved_sources_write(cluster, moved_source, destination_gateway):
     with start_destination_beside_reader(cluster, destination_gateway) as destination:
         assert moved_source.write(0x12)
         has_destination_written = destination.write(0x22)
-    with check_known_bug():
-        assert has_destination_written
+    assert has_destination_written
 
 
-@known_bug("a repeated permit is a renewal only while an attached holder is connected")
 @pytest.mark.usefixtures("moved_source")
 def test_handover_of_a_moved_source_uses_up_a_renewed_permit(cluster, destination_gateway):
     cluster.run("volume", "allow-handover", "disk")
@@ -103,8 +96,7 @@ def test_handover_of_a_moved_source_uses_up_a_renewed_permit(cluster, destinatio
         cluster.run("volume", "allow-handover", "disk")
         assert destination.write(0x22)
         has_other_written = try_write(cluster.get_uri("disk+other"), 0xaa)
-    with check_known_bug():
-        assert not has_other_written
+    assert not has_other_written
 
 
 @known_bug("only a session that has written becomes an idle holder")
@@ -117,9 +109,7 @@ def test_moved_guest_is_an_idle_holder_after_a_gateway_restart(cluster, source_g
         assert not has_other_written
 
 
-@known_bug("a moved guest does not count as a writer for a request with its own tag")
 @pytest.mark.usefixtures("moved_source")
 def test_second_guest_with_the_tag_of_a_moved_guest_cannot_write(cluster):
     has_other_written = try_write(cluster.get_uri("disk+vm"), 0xaa)
-    with check_known_bug():
-        assert not has_other_written
+    assert not has_other_written

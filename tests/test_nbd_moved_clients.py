@@ -40,7 +40,8 @@ def test_second_guest_is_read_only_after_a_failed_migration(cluster, destination
         assert results == (False, True)
 
 
-@pytest.mark.parametrize("changes_gateway", [False, True])
+@pytest.mark.parametrize("changes_gateway", [
+    False, pytest.param(True, marks=known_bug("the moved holder uses up the permit"))])
 def test_standby_survives_a_move_of_the_holder(cluster, changes_gateway):
     with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
           start_single_process_proxy(first, second) as proxy,
@@ -52,7 +53,9 @@ def test_standby_survives_a_move_of_the_holder(cluster, changes_gateway):
             if not changes_gateway:
                 first.start()
             assert source.write(0x12)
-            assert destination.write(0x22)
+            has_written = destination.write(0x22)
+            with check_known_bug():
+                assert has_written
 
 
 def test_destination_with_the_tag_of_a_disconnected_source_uses_up_the_permit(cluster):

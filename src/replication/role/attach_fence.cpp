@@ -17,6 +17,13 @@ bool has_flag(const ClientRequest& request, uint32_t flag) {
   return (request.flags & flag) != 0;
 }
 
+bool is_tag_claim_request(const PendingRequest& request) {
+  ByteSpan payload = request.data.span();
+  ClaimRequest query;
+  return request.header.operation == Operation::kRequestClaim && consume_struct(payload, query) &&
+         get_client_kind(query.key) == ClientKind::kTag;
+}
+
 // Of kAttach and kRequestClaim.
 Duration get_request_age(const ClientRequest& request) {
   return std::chrono::milliseconds(
@@ -511,13 +518,9 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
   }
   if (!is_claim_valid(claim) && !is_bug_seeded("replaced_owner_resumes"))
     return ReplyStatus::kFenced;
-  bool has_permit_claim =
+  const bool has_permit_claim =
       is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0 &&
       newest_.last_owner - claim.owner_limit < newest_.permit_count * kPermitStride;
-  // See may_be_moved_source.
-  has_permit_claim |= is_handover_pending() && claim.is_handover() && !claim.is_under_permit() &&
-                      !has_flag(request.header, kForceFlag) && is_owner_request(request) &&
-                      check_other_writers(request) == ReplyStatus::kAttachedElsewhere;
   const ReplyStatus status = has_permit_claim ? ReplyStatus::kOk : check_other_writers(request);
   // The holder was absent at the grant and has not written since, so it may have reconnected only
   // to detach.
@@ -587,8 +590,7 @@ WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
   WriteClaim claim{.owner = generate_owner(),
                    .generation = newest_.client == ClientId{} ? newest_.generation : UINT64_MAX,
                    .sequence = kMaxSequence};
-  const bool is_moved_source = may_be_moved_source(request);
-  if (is_moved_source || (has_flag(request.header, kLastWriterFlag) && is_handover_pending())) {
+  if (has_flag(request.header, kLastWriterFlag) && is_handover_pending()) {
     claim.owner = newest_.owner + 1 + runtime_.generate_random() % kLastWriterStride;
   }
   if (is_standby_request(request) || request.header.operation == Operation::kAttach) {
@@ -596,7 +598,7 @@ WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
   } else if (check_other_writers(request) == ReplyStatus::kOk) {
     claim.owner_limit = newest_.owner + 1;
     const bool is_forced = has_flag(request.header, kForceFlag) && newest_.client != ClientId{};
-    if (!is_forced && !is_moved_source) claim.sequence = copy_.watermark;
+    if (!is_forced) claim.sequence = copy_.watermark;
   }
   return claim;
 }
@@ -637,7 +639,8 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   // A rollback, which has no client, must not change the data under a reader either.
   const bool is_rollback = request.client == ClientId{};
   const bool is_owner = is_owner_request(request);
-  if (is_owner) writers.clear();
+  // The owner's earlier sessions may attach, but a tag gets no further connection.
+  if (is_owner && !is_tag_claim_request(request)) writers.clear();
   for (const auto& [client, user] : users_) {
     if (!is_user_present(client, user)) continue;
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
@@ -708,15 +711,14 @@ bool AttachFence::has_permit() const {
          is_handover_pending();
 }
 
-bool AttachFence::may_be_moved_source(const PendingRequest& request) const {
-  return has_permit() && !has_flag(request.header, kForceFlag) && is_owner_request(request) &&
-         ClientTable(newest_.client_records).has_standby_beside_tag(newest_.owner) &&
-         check_other_writers(request) != ReplyStatus::kAttachedElsewhere;
+bool AttachFence::has_connected_holder() const {
+  std::vector<ClientId> clients = list_moved_owner_clients();
+  if (newest_.client != ClientId{}) clients.push_back(newest_.client);
+  return std::ranges::any_of(clients, [this](ClientId client) { return may_be_connected(client); });
 }
 
 bool AttachFence::is_standby_request(const PendingRequest& request) const {
-  return has_permit() && !has_flag(request.header, kLastWriterFlag) &&
-         !may_be_moved_source(request);
+  return has_permit() && !has_flag(request.header, kLastWriterFlag);
 }
 
 bool AttachFence::is_handover_pending() const {

@@ -168,13 +168,7 @@ class AttachFence {
   bool has_permit() const;
   // Until the source of a migration has left, a further permit belongs to the same migration. A
   // later one is for the next, and must outlast the first destination's first write.
-  bool has_connected_holder() const {
-    return newest_.client != ClientId{} && may_be_connected(newest_.client);
-  }
-  // Under a permit, the owner's tag is a source that has moved, or a destination that keeps the
-  // tag. It is probably the source if that is disconnected and another standby exists. Its claim
-  // then uses up the permit only if it has to displace a connected writer.
-  bool may_be_moved_source(const PendingRequest& request) const;
+  bool has_connected_holder() const;
   bool is_standby_request(const PendingRequest& request) const;
   // The last permit has been neither used nor revoked. It may have expired.
   bool is_handover_pending() const;

@@ -72,14 +72,6 @@ bool ClientTable::has_moved_owner(uint64_t volume_owner) const {
   });
 }
 
-bool ClientTable::has_standby_beside_tag(uint64_t volume_owner) const {
-  const std::optional<ClientKey> key = find_client_key(volume_owner);
-  if (!key || get_client_kind(*key) != ClientKind::kTag) return false;
-  return std::ranges::any_of(records_, [&](const ClientRecord& record) {
-    return record.key != key && record.claim.is_under_permit() && may_write(record, volume_owner);
-  });
-}
-
 void ClientTable::update_record(const ClientRecord& update, uint64_t volume_owner) {
   const auto found = std::ranges::find_if(
       records_, [&](const ClientRecord& record) { return record.is_same_session(update); });

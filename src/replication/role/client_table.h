@@ -27,8 +27,6 @@ class ClientTable {
   bool has_possible_writer(uint64_t volume_owner) const;
   // Whether the owner's tag or process has a later session, which may write.
   bool has_moved_owner(uint64_t volume_owner) const;
-  // Whether the owner is a tag, and another client may write under a permit.
-  bool has_standby_beside_tag(uint64_t volume_owner) const;
 
   // Inserts, changes or removes the session's record, as its state says.
   void update_record(const ClientRecord& update, uint64_t volume_owner);
