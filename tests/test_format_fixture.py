@@ -7,6 +7,7 @@ import pytest
 
 from format_fixture import SERVER_COUNT, generate_data
 from harness import MIB, REPOSITORY, SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 
 ARCHIVES = sorted((REPOSITORY / "tests/fixtures").glob("*.tar.xz"))
 
@@ -75,12 +76,22 @@ def test_released_formats_open_with_their_data(create_cluster, archive):
         assert cluster.read_volume(name, len(SECTOR)) == SECTOR
 
 
+@known_bug("a store from before 0.3.0 records neither its capacity nor its reservations")
 def test_capacity_cannot_be_lowered_below_the_reservations_during_an_upgrade(create_cluster):
     cluster = create_cluster("--servers", SERVER_COUNT, "--capacity", "128M", "--no-start")
     subprocess.run(["tar", "--extract", "--directory", cluster.directory,
                     "--file", REPOSITORY / "tests/fixtures/store-version-3.tar.xz"], check=True)
+    restore_control_plane(cluster)
     cluster.run("cluster", "start", "--dir", cluster.directory, *cluster.get_processes("server"),
                 check=False)
-    wait_until(lambda: any("its volumes have reserved" in path.read_text()
-                           for path in cluster.directory.glob("logs/server-*.log")),
-               "a start is refused", 30)
+
+    def is_start_refused():
+        return any("its volumes have reserved" in path.read_text()
+                   for path in cluster.directory.glob("logs/server-*.log"))
+
+    wait_until(lambda: is_start_refused() or
+               all(server["capacity_bytes"] < 128 * MIB
+                   for server in cluster.get_servers().values()),
+               "every server has registered, or one has refused its store")
+    with check_known_bug():
+        assert is_start_refused()

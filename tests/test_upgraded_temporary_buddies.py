@@ -8,10 +8,8 @@ import subprocess
 
 from control_plane import confirm_restore
 from harness import REPOSITORY, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
-@known_bug("a temporary buddy from before 0.3.0 counts as a reservation at the server's start")
 def test_upgraded_servers_start_with_an_unchanged_capacity(create_cluster):
     cluster = create_cluster("--servers", 3, "--capacity", "1G", "--no-start")
     subprocess.run(["tar", "--extract", "--directory", cluster.directory, "--file",
@@ -29,7 +27,6 @@ def test_upgraded_servers_start_with_an_unchanged_capacity(create_cluster):
     wait_until(lambda: list_refused_servers() or
                all(server["state"] == "up" for server in cluster.get_servers().values()),
                "every server is up, or one has refused its store")
-    with check_known_bug():
-        assert list_refused_servers() == []
+    assert list_refused_servers() == []
     confirm_restore(cluster)
     assert cluster.read_volume("disk0", len(SECTOR)) == SECTOR

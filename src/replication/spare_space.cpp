@@ -62,17 +62,18 @@ bool exceeds_snapshot_headroom(const CopyState& copy, const VolumeView& view,
          estimate_held_bytes(copy, view, write_bytes) > reserved_bytes;
 }
 
-uint64_t sum_stored_reservations(const Store& store, bool includes_snapshots) {
+uint64_t sum_stored_reservations(const Store& store, bool are_reservations_recorded) {
   const uint64_t disk = to_integer(store.get_disk_id());
   uint64_t bytes = 0;
   for (const VolumeId volume : store.list_copies()) {
     const CopyState& copy = *store.find_copy(volume);
     proto::VolumeView view;
     if (!view.ParseFromString(load_view(copy))) continue;
+    if (!are_reservations_recorded && !is_complete_member(view, store.get_disk_id())) continue;
     const bool is_recorded = view.primary() == disk || view.buddy() == disk ||
                              std::ranges::count(view.retained(), disk) > 0;
     if (is_recorded && std::ranges::count(view.unreserved(), disk) == 0) {
-      bytes += view.size_bytes() + (includes_snapshots ? copy.snapshot_bytes : 0);
+      bytes += view.size_bytes() + copy.snapshot_bytes;
     }
   }
   return bytes;

@@ -28,8 +28,9 @@ SpaceClaim compute_space_claim(const CopyState& copy, const VolumeView& view, Di
 // Whether a write of `write_bytes` may take the snapshots of `copy` beyond their reservation.
 bool exceeds_snapshot_headroom(const CopyState& copy, const VolumeView& view, uint64_t write_bytes);
 
-// What the copies of `store` need according to their stored views: the size of each member or
-// retained copy with a reservation and, if `includes_snapshots`, the blocks of its snapshots.
-uint64_t sum_stored_reservations(const Store& store, bool includes_snapshots);
+// What the copies of `store` need according to their stored views: the size and the snapshots'
+// blocks of each copy with a reservation. Without `are_reservations_recorded`, the complete members
+// count.
+uint64_t sum_stored_reservations(const Store& store, bool are_reservations_recorded);
 
 }  // namespace buddy

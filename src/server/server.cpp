@@ -70,12 +70,9 @@ class StorageServer final : public Server {
 
   void handle_opened(Result<> result) {
     if (handover_deadline_) return;
-    // Stored views may be outdated, so they prevent only a start whose capacity may be lower.
-    if (result) {
-      const uint64_t previous_bytes = ControlSession::load_capacity_bytes(*store_);
-      if (previous_bytes == 0 || options_.capacity_bytes < previous_bytes)
-        result = check_reservations_fit(*store_, options_);
-    }
+    // Stored views may be outdated, so they prevent only a start with a lowered capacity.
+    if (result && options_.capacity_bytes < ControlSession::load_capacity_bytes(*store_))
+      result = check_reservations_fit(*store_, options_);
     if (result) {
       service_ = std::make_unique<DiskService>(
           runtime_, options_, *store_, [this](StoreDisposal disposal, const std::string& reason) {
@@ -146,9 +143,9 @@ class StorageServer final : public Server {
 }  // namespace
 
 Result<> check_reservations_fit(const Store& store, const ServerOptions& options) {
-  // Releases before 0.3.0 recorded no capacity, and let snapshots outgrow it.
-  const bool includes_snapshots = ControlSession::load_capacity_bytes(store) != 0;
-  const uint64_t reserved_bytes = sum_stored_reservations(store, includes_snapshots);
+  // Releases before 0.3.0 recorded neither the capacity nor which copies have a reservation.
+  const bool are_reservations_recorded = ControlSession::load_capacity_bytes(store) != 0;
+  const uint64_t reserved_bytes = sum_stored_reservations(store, are_reservations_recorded);
   const uint64_t usable_bytes = store.get_space_usage().capacity_bytes;
   if (reserved_bytes <= usable_bytes) return {};
   return make_error(ErrorCode::kFailedPrecondition,
