@@ -2,7 +2,6 @@
 
 from control_plane import destroy_control_plane, has_finding, restore_control_plane
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def wait_for_servers(cluster):
@@ -10,7 +9,6 @@ def wait_for_servers(cluster):
                "every server is up")
 
 
-@known_bug("a server's previous store satisfies the inventory of a restore")
 def test_previous_store_does_not_satisfy_the_inventory(create_cluster):
     cluster = create_cluster("--servers", 2)
     stores = {name: cluster.directory / "data" / name / "loop-0.store"
@@ -37,6 +35,5 @@ def test_previous_store_does_not_satisfy_the_inventory(create_cluster):
     wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
     wait_for_servers(cluster)
     result = cluster.run("control", "confirm", check=False)
-    with check_known_bug():
-        assert result.returncode != 0
+    assert result.returncode != 0
     assert all(name in result.stderr for name in stores)

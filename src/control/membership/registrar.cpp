@@ -234,6 +234,8 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
   RETURN_IF_ERROR(check_server(description, /*is_replacement=*/true));
   const auto server = context_.state.servers.find(description.name());
   bool has_predecessor = false;
+  // The log had given up this store, and it displaces the one that may have later volumes.
+  bool is_previous_store = false;
   if (server != context_.state.servers.end()) {
     has_predecessor = server->second.removal_term > context_.state.restored_term;
     for (const DiskId id : server->second.disks) {
@@ -254,6 +256,9 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
           context_, server->second, {&id, 1}, /*is_replacement=*/true,
           "start it with its previous disk or wait for their other copies; a forced removal "
           "discards its copies"));
+      const Disk* known_disk = context_.state.disks.find(DiskId{message.heartbeat().disk()});
+      is_previous_store = known_disk != nullptr && !known_disk->is_placeholder &&
+                          old_disk.empty_start_term <= context_.state.restored_term;
       retire_disk(old_disk, {}, "another disk has registered under its name");
       // Unlike a quarantined store, it may be intact, and have volumes that a restore lacks.
       retired_loops_.erase({description.name(), description.loop_index()});
@@ -266,7 +271,7 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
       message.registration().cluster_id() == 0 || message.registration().is_empty_start();
   has_predecessor |= retired_loops_.contains({description.name(), description.loop_index()});
   record_process(connection, message,
-                 /*is_empty_start=*/!has_predecessor && is_new_store);
+                 /*is_empty_start=*/!has_predecessor && (is_new_store || is_previous_store));
   return {};
 }
 

@@ -69,12 +69,13 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
     }
   }
   if (missing_names.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "servers of the inventory have not registered every store since the restore, "
-                    "or only a new one, and may have later writes: {}; start them with their "
-                    "stores, or pass --lost NAME for each one that is permanently lost, retired "
-                    "or new",
-                    format_names(missing_names, kMaxListedServerCount));
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "servers of the inventory have not registered every store since the restore, "
+      "or only a new or a former one, and may have later writes: {}; start them with their "
+      "stores, or pass --lost NAME for each one that is permanently lost, retired "
+      "or new",
+      format_names(missing_names, kMaxListedServerCount));
 }
 
 }  // namespace buddy
