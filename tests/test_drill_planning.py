@@ -13,7 +13,6 @@ from buddy_drill import faults, socket_counters, stall_conditions  # noqa: E402
 from buddy_drill.commands import DrillError  # noqa: E402
 from buddy_drill.scenario import Event, Scenario, load_scenario  # noqa: E402
 from buddy_drill.topology import Process, TargetSelector  # noqa: E402
-from known_bugs import check_known_bug, known_bug  # noqa: E402
 
 CLIENT = Process("client", "client", "")
 SERVERS = [Process(f"s{index}", "server", f"z{index % 3}", f"r{index % 6}") for index in range(9)]
@@ -26,10 +25,13 @@ def plan_steps(*events):
     return faults.plan_steps(Scenario(events=list(events)), selector)
 
 
-def find_exempt_periods(*events, healthy_times=()):
+def find_exempt_periods(*events, healthy_times=(), healthy_volumes=frozenset(PLACEMENT)):
     clients = dict.fromkeys(PLACEMENT, CLIENT)
     steps = plan_steps(*events)
-    periods = stall_conditions.find_exempt_periods(PLACEMENT, clients, steps, healthy_times)
+    samples = [
+        stall_conditions.HealthSample(time, time + 0.5, healthy_volumes) for time in healthy_times
+    ]
+    periods = stall_conditions.find_exempt_periods(PLACEMENT, clients, steps, samples)
     return {(name, item.start, item.end) for item in periods for name in item.volumes}
 
 
@@ -85,17 +87,17 @@ def test_failure_after_a_rebuild_is_not_exempt():
     assert find_exempt_periods(*failures, healthy_times=[6]) == {("v01", 40, 50)}
 
 
-@known_bug("a healed volume stays exempt from the stall bound while another one is degraded")
 def test_exemption_of_a_volume_ends_with_its_own_heal():
     # The lost s2 keeps the cluster from being healthy, and holds no copy of v01.
     periods = find_exempt_periods(
         Event(1, "kill", ["s2"]),
         Event(5, "partition", ["s0"], duration=2),
         Event(45, "kill", ["s1"], duration=10),
+        healthy_times=[30],
+        healthy_volumes={"v01"},
     )
     assert ("v12", 45, 55) in periods
-    with check_known_bug():
-        assert ("v01", 45, 55) not in periods
+    assert ("v01", 45, 55) not in periods
 
 
 def test_control_outage_exempts_only_disturbed_volumes_and_only_while_it_lasts():

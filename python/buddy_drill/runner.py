@@ -13,14 +13,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from . import network
-from .commands import DrillError, get_buddy_path, run_program
+from .commands import Document, DrillError, get_buddy_path, run_program
 from .disks import ThrottledDisks, mount_tmpfs
 from .faults import FaultInjector, Step, get_outage_period, plan_steps
 from .local_cluster import OUTSIDE_CLIENT, LocalCluster
 from .measurements import DETECTION_SECONDS, read_samples
-from .samplers import LinkSampler, is_healthy, read_status, record_samples
+from .samplers import LinkSampler, is_healthy, read_status, read_unhealthy_volumes, record_samples
 from .scenario import DisksTable, Scenario
-from .stall_conditions import ExemptPeriod, Placement, find_affected_volumes, find_exempt_periods
+from .stall_conditions import (
+    ExemptPeriod,
+    HealthSample,
+    Placement,
+    find_affected_volumes,
+    find_exempt_periods,
+)
 from .topology import Process, TargetSelector
 
 VOLUME_PREFIX = "drill-"
@@ -29,6 +35,7 @@ STATUS_INTERVAL_SECONDS = 0.25
 LARGE_STATUS_INTERVAL_SECONDS = 1
 LARGE_SERVER_COUNT = 100
 LINK_INTERVAL_SECONDS = 0.5
+VOLUME_INTERVAL_SECONDS = 1
 # Covers the first samples and the threads' wake-up.
 START_DELAY_SECONDS = 1.5
 
@@ -117,7 +124,7 @@ class DrillRunner:
         print(f"Sending {scenario.load.rate:g} requests/s for {scenario.load.duration:g} s")
         start_time = time.time() + START_DELAY_SECONDS
         injector = FaultInjector(self._cluster, start_time)
-        with self._record_cluster_samples():
+        with self._record_cluster_samples(steps, start_time):
             for bench in benches:
                 print(start_time, file=bench.stdin, flush=True)
             injector.run_steps(
@@ -204,12 +211,20 @@ class DrillRunner:
         return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     @contextlib.contextmanager
-    def _record_cluster_samples(self) -> Iterator[None]:
+    def _record_cluster_samples(self, steps: list[Step], start_time: float) -> Iterator[None]:
+        fault_times = [start_time + step.at for step in steps if step.is_unplanned()]
+
+        def read_volumes_between_faults() -> Document:
+            # A listing costs the leader far more than a status, and only a later fault needs it.
+            is_needed = fault_times and min(fault_times) < time.time() < max(fault_times)
+            return read_unhealthy_volumes(self._admin) if is_needed else {}
+
         counters = network.FillCounters(self._cluster.servers, self._cluster.fill_ports)
         is_large = self._scenario.cluster.servers >= LARGE_SERVER_COUNT
         status_interval = LARGE_STATUS_INTERVAL_SECONDS if is_large else STATUS_INTERVAL_SECONDS
         samplers = [
             ("status.jsonl", lambda: read_status(self._admin), status_interval),
+            ("volumes.jsonl", read_volumes_between_faults, VOLUME_INTERVAL_SECONDS),
             (
                 "links.jsonl",
                 LinkSampler(counters.read_totals).read_increments,
@@ -255,6 +270,21 @@ class DrillRunner:
             f"{VOLUME_PREFIX}{index}": self._clients[index % len(self._clients)]
             for index in range(self._scenario.volumes.count)
         }
-        samples = read_samples(self._output_directory / "status.jsonl")
-        healthy_times = [item["start_time"] - start_time for item in samples if is_healthy(item)]
-        return find_exempt_periods(placement, clients, steps, healthy_times)
+        samples = read_health_samples(self._output_directory, set(placement), start_time)
+        return find_exempt_periods(placement, clients, steps, samples)
+
+
+def read_health_samples(
+    output_directory: Path, volumes: set[str], start_time: float
+) -> list[HealthSample]:
+    def make_sample(record: Document, healthy_volumes: set[str]) -> HealthSample:
+        start, end = record["start_time"] - start_time, record["end_time"] - start_time
+        return HealthSample(start, end, healthy_volumes)
+
+    statuses = read_samples(output_directory / "status.jsonl")
+    listings = read_samples(output_directory / "volumes.jsonl")
+    return [make_sample(record, volumes) for record in statuses if is_healthy(record)] + [
+        make_sample(record, volumes.difference(record["unhealthy"]))
+        for record in listings
+        if "unhealthy" in record
+    ]

@@ -46,6 +46,15 @@ def read_status(admin: AdminClient) -> Document:
     return sample
 
 
+def read_unhealthy_volumes(admin: AdminClient) -> Document:
+    """Returns {"unhealthy": names}, or {"error": message}."""
+    try:
+        volumes = admin.query_json("volume", "list", timeout_seconds=STATUS_TIMEOUT_SECONDS)
+    except DrillError as error:
+        return {"error": str(error)}
+    return {"unhealthy": [volume["name"] for volume in volumes if volume["state"] != "healthy"]}
+
+
 def is_healthy(sample: Document) -> bool:
     return "error" not in sample and sample["degraded"] + sample["unavailable"] == 0
 

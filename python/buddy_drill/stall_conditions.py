@@ -1,6 +1,7 @@
 """Finds the volumes that faults affect, and the periods in which the stall bound does not apply."""
 
 import math
+from collections.abc import Set
 from dataclasses import dataclass
 
 from .faults import Step
@@ -22,6 +23,15 @@ class ExemptPeriod:
     volumes: list[str]
 
 
+@dataclass(frozen=True)
+class HealthSample:
+    """Each volume of `healthy_volumes` was healthy at some time between `start` and `end`."""
+
+    start: float
+    end: float
+    healthy_volumes: Set[str]
+
+
 def find_affected_volumes(placement: Placement, steps: list[Step]) -> set[str]:
     servers = {name for step in steps for name in step.get_server_names()}
     return {volume for volume, members in placement.items() if not servers.isdisjoint(members)}
@@ -35,12 +45,9 @@ def find_exempt_periods(
     placement: Placement,
     clients: dict[str, Process],
     steps: list[Step],
-    healthy_times: list[float],
+    samples: list[HealthSample],
 ) -> list[ExemptPeriod]:
-    """Returns when which volumes were outside the conditions of the stall bound.
-
-    `healthy_times` are the times at which every volume was seen to be healthy.
-    """
+    """Returns when which volumes were outside the conditions of the stall bound."""
     periods = []
     faults = [step for step in steps if step.is_unplanned()]
 
@@ -57,12 +64,14 @@ def find_exempt_periods(
         for earlier in started:
             # A rebuild heals a fault that has not ended. The status shows a fault within the bound.
             noticed_time = min(get_end_time(earlier), earlier.at + STALL_BOUND_SECONDS)
-            if any(noticed_time < time < fault.at for time in healthy_times):
-                continue
+            volumes = find_double_failures(placement, earlier, fault)
+            for sample in samples:
+                if noticed_time < sample.start and sample.end < fault.at:
+                    volumes = volumes.difference(sample.healthy_volumes)
             # After a completed failover, only the second member holds every write.
             is_replaced = fault.at - earlier.at > STALL_BOUND_SECONDS
             end = max(get_end_time(fault), 0 if is_replaced else get_end_time(earlier))
-            add_period(fault.at, end, find_double_failures(placement, earlier, fault))
+            add_period(fault.at, end, volumes)
         # A pair that no step has disturbed needs no control plane.
         if (end := find_control_return_time(started)) > fault.at:
             disturbing = [step for step in steps if step.at < end]
