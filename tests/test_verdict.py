@@ -122,7 +122,6 @@ def test_dead_gateway_is_named_after_the_controllers_restart(create_cluster):
         assert any("gateway-1" in warning for warning in warnings)
 
 
-@known_bug("serving volumes count as unavailable for 1.5 s", is_intermittent=True)
 @in_private_namespaces
 def test_volume_is_never_unavailable_when_only_the_leader_loses_a_member(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 2)
@@ -136,8 +135,7 @@ def test_volume_is_never_unavailable_when_only_the_leader_loses_a_member(create_
     with network.drop_packets(get_hosts(cluster, "server", "zone-1"),
                               get_hosts(cluster, "controller")):
         wait_until(is_degraded, "the peer's link shows that the server runs")
-    with check_known_bug():
-        assert "unavailable" not in states
+    assert "unavailable" not in states
 
 
 @known_bug("a clone's remaining bytes include what its parent wrote after the snapshot")

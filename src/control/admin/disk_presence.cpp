@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kStartupDuration = 3s;
 // A peer notices a failure within this time of the controller.
 constexpr Duration kPeerDetectionMargin = 500ms;
+// How long the peers' reports, which are 1 s apart, are awaited after a disk has fallen silent.
+constexpr Duration kPeerReportTimeout = 3s;
 
 }  // namespace
 
@@ -25,7 +27,12 @@ void DiskPresence::refresh(const FleetStatistics* statistics) {
   refresh_time_ = runtime_.get_time();
   close_times_.resize(state_.disks.size(), MonotonicTime::min());
   link_times_.assign(state_.disks.size(), MonotonicTime::min());
+  oldest_report_time_ = MonotonicTime::max();
   if (statistics == nullptr || monitor_.get_reachable_count() == state_.disks.size()) return;
+  for (const Disk* disk : state_.disks_by_index) {
+    if (monitor_.get_status(*disk).is_reachable)
+      oldest_report_time_ = std::min(oldest_report_time_, statistics->get_report_time(disk->id));
+  }
   statistics->visit_links(refresh_time_, [&](DiskId peer, MonotonicTime report_time) {
     const Disk* disk = state_.disks.find(peer);
     if (disk != nullptr) link_times_[disk->index] = std::max(link_times_[disk->index], report_time);
@@ -47,6 +54,14 @@ Presence DiskPresence::get_presence(const Disk& disk) const {
 
 bool DiskPresence::is_running(const Disk& disk) const {
   return monitor_.is_alive(disk) || get_presence(disk) == Presence::kDisconnected;
+}
+
+bool DiskPresence::is_absence_unconfirmed(const Disk& disk) const {
+  const MonotonicTime change_time = monitor_.get_status(disk).change_time;
+  return get_presence(disk) == Presence::kDown && !disk.is_lost &&
+         close_times_[disk.index] != change_time &&
+         oldest_report_time_ <= change_time + kPeerDetectionMargin &&
+         refresh_time_ < change_time + kPeerReportTimeout;
 }
 
 bool DiskPresence::is_hung(const Disk& disk) const {

@@ -31,6 +31,8 @@ class DiskPresence {
   Presence get_presence(const Disk& disk) const;
   // Whether the disk runs and can hold a role, whoever it reaches.
   bool is_running(const Disk& disk) const;
+  // The disk is kDown only by its recent silence, and a peer may still report a link to it.
+  bool is_absence_unconfirmed(const Disk& disk) const;
   // Its pairs serve no write until an overdue operation has finished.
   bool is_hung(const Disk& disk) const;
   bool lacks_spare_space(const Disk& disk) const {
@@ -46,6 +48,8 @@ class DiskPresence {
   const HeartbeatMonitor& monitor_;
   MonotonicTime start_time_;
   MonotonicTime refresh_time_;
+  // Every reachable disk has reported its links since then.
+  MonotonicTime oldest_report_time_ = MonotonicTime::max();
   // By Disk::index: when a peer last reported a link, and when a close made the disk unreachable.
   std::vector<MonotonicTime> link_times_;
   std::vector<MonotonicTime> close_times_;

@@ -8,6 +8,8 @@ namespace buddy {
 namespace {
 
 constexpr std::string_view kDamagedBlocksReason = "a member has damaged blocks";
+constexpr VolumeHealth kUnknownHealth = {
+    proto::VOLUME_UNKNOWN, "the leader has no news of a member", "that member's heartbeat"};
 
 VolumeHealth make_unavailable(std::string_view reason, std::string_view remedy) {
   return {proto::VOLUME_UNAVAILABLE, reason, remedy};
@@ -104,15 +106,16 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   const auto has_member = [&](Presence presence) {
     return disks.get_presence(primary) == presence || disks.get_presence(buddy) == presence;
   };
-  if (has_member(Presence::kUnknown) && !has_member(Presence::kDown)) {
-    return {proto::VOLUME_UNKNOWN, "the leader has no news of a member", "that member's heartbeat"};
-  }
-  const auto holds_role = [&](const Disk& disk) {
-    return disks.is_running(disk) && volume.epoch > disk.start_epoch;
+  if (has_member(Presence::kUnknown) && !has_member(Presence::kDown)) return kUnknownHealth;
+  const auto may_hold_role = [&](const Disk& disk) {
+    const bool may_run =
+        disks.is_running(disk) || (stall == Stall::kNone && disks.is_absence_unconfirmed(disk));
+    return may_run && volume.epoch > disk.start_epoch;
   };
-  if (!holds_role(primary) || !holds_role(buddy) || !volume.is_complete(volume.primary)) {
+  if (!may_hold_role(primary) || !may_hold_role(buddy) || !volume.is_complete(volume.primary)) {
     return explain_unavailability(state, disks, volume, lacks_candidate);
   }
+  if (!disks.is_running(primary) || !disks.is_running(buddy)) return kUnknownHealth;
 
   // A hung disk with a complete partner is replaced within the stall bound.
   if (disks.is_hung(primary) && !volume.is_complete(volume.buddy)) {

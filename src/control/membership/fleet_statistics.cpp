@@ -124,6 +124,11 @@ const std::string* FleetStatistics::find_version(DiskId disk) const {
   return entry != disks_.end() && !entry->second.version.empty() ? &entry->second.version : nullptr;
 }
 
+MonotonicTime FleetStatistics::get_report_time(DiskId disk) const {
+  const auto entry = disks_.find(disk);
+  return entry != disks_.end() ? entry->second.time : MonotonicTime::min();
+}
+
 void FleetStatistics::visit_links(MonotonicTime now,
                                   const std::function<void(DiskId, MonotonicTime)>& visit) const {
   for (const auto& [id, disk] : disks_) {

@@ -24,6 +24,8 @@ class FleetStatistics {
   void describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const;
   // Null if the disk has not reported in this term.
   const std::string* find_version(DiskId disk) const;
+  // MonotonicTime::min() if the disk has not reported in this term.
+  MonotonicTime get_report_time(DiskId disk) const;
   // Visits each working link of each recent report, with the peer and the time of the report.
   void visit_links(MonotonicTime now,
                    const std::function<void(DiskId, MonotonicTime)>& visit) const;
