@@ -5,7 +5,14 @@ The model that tested the operator's tools added two controllers, and did not re
 
 **Cause.** Servers read the list of controllers only at their start, and a standby's report ignores how many disks it hears.
 
-**State.** Open, and no fix has been attempted. `docs/etcd.md` now has the procedure. A standby could report itself as
-impaired once it has heard far fewer disks than the leader for 5 s.
+**Fix.** Each controller's report counts the disks and gateways that it hears. The leader marks a controller as impaired once it has
+heard fewer disks than the leader, or fewer gateways than any controller, for 5 s. Any difference counts, not only a large one: one
+server with an old list stalls its volumes in the same way. `status --wait` needs equal counts at once, so a rolling restart
+also waits until the servers have reconnected to each controller. A first version only dated the controller's state from the start of
+the difference, and `--wait` passed when that began after the command.
 
-**Test.** `test_status_reports_controllers_that_no_server_knows`, an expected failure.
+**Limit.** The reports have counts, not names. A standby that lacks one disk is not marked while the leader lacks another, which is
+itself a finding.
+
+**Tests.** `test_status_reports_controllers_that_no_server_knows` and `test_status_reports_controllers_that_no_gateway_knows`. A second
+test with the first name edited the servers' files, which `cluster start` generates again, so it could never have passed.

@@ -3,7 +3,7 @@
 import re
 
 from control_plane import confirm_restore
-from etcd_members import CONTROLLERS
+from etcd_members import CONTROLLERS, get_finding_messages
 from harness import wait_until
 from known_bugs import check_known_bug, known_bug
 
@@ -28,14 +28,12 @@ def test_members_join_a_sole_survivor_at_a_new_address(create_cluster):
         assert cluster.get_processes()["etcd-1"]["pid"], result.stderr
 
 
-@known_bug("a standby controller that no server knows counts as up", is_intermittent=True)
-def test_status_reports_controllers_that_no_server_knows(create_cluster):
-    cluster = create_cluster("--servers", 2)
-    names = [*cluster.get_processes("server")]
+def restart_with_one_controller(cluster, role):
+    """Gives the processes of `role` their files from before two controllers were added."""
+    names = [*cluster.get_processes(role)]
     cluster.kill(*names, *CONTROLLERS[1:])
     path = cluster.directory / "topology.toml"
     topology = path.read_text()
-    # The servers run with their files from before two [[controller]] entries were added.
     entries = re.findall(r"\[\[controller\]\][^[]*", topology)
     path.write_text(topology.replace("".join(entries[1:]), ""))
     cluster.start(*names)
@@ -43,8 +41,22 @@ def test_status_reports_controllers_that_no_server_knows(create_cluster):
     wait_until(lambda: all(server["state"] == "up" for server in cluster.get_servers().values()),
                "every server has registered")
     cluster.start(*CONTROLLERS[1:])
-    wait_until(lambda: all(process["state"] != "down"
-                           for process in cluster.get_status()["processes"]), "every process runs")
-    with check_known_bug():
-        wait_until(lambda: "controller-2" in " ".join(cluster.get_status()["warnings"]),
-                   "a finding names controller-2", timeout_seconds=15)
+    return names
+
+
+def test_status_reports_controllers_that_no_server_knows(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    names = restart_with_one_controller(cluster, "server")
+    assert cluster.run("status", "--wait", "1s", check=False).returncode == 1
+    wait_until(lambda: "controller-2 (it hears 0 of 2 disks" in get_finding_messages(cluster),
+               "a finding names controller-2", timeout_seconds=15)
+    cluster.kill(*names)
+    cluster.start(*names)
+    cluster.run("status", "--wait", "120s")
+
+
+def test_status_reports_controllers_that_no_gateway_knows(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    restart_with_one_controller(cluster, "gateway")
+    wait_until(lambda: "controller-2 (it hears 0 of 1 gateways" in get_finding_messages(cluster),
+               "a finding names controller-2")

@@ -1,6 +1,5 @@
 """`status` tells whether the control plane survives the loss of one more etcd member."""
 
-import re
 import shutil
 import socket
 
@@ -12,7 +11,6 @@ from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, call_member
                           get_member_status, run_without_launcher, try_call,
                           wait_for_control_leader)
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def test_status_reports_a_vote_that_is_not_configured(create_cluster):
@@ -50,23 +48,6 @@ def test_status_waits_for_the_etcd_member_of_a_zone_that_is_down(create_cluster)
     wait_until(lambda: all(name in get_finding_messages(cluster) for name in names),
                "both are reported")
     assert "etcd-2" in cluster.run("status", "--wait", "1s", check=False).stderr
-
-
-@known_bug("a standby that hears no server reports itself as up")
-def test_status_reports_controllers_that_no_server_knows(create_cluster):
-    cluster = create_cluster("--servers", 2)
-    servers = cluster.get_processes("server")
-    cluster.kill(*servers, "controller-3")
-    for name in servers:
-        path = cluster.directory / f"config/server/{name}.toml"
-        text, count = re.subn(r'(?m)^(controllers = .*), "[^"]*"\]', r"\1]", path.read_text())
-        assert count == 1
-        path.write_text(text)
-    cluster.start(*servers, "controller-3")
-    wait_until(lambda: "controllers are down" not in get_finding_messages(cluster), "it is heard")
-    with check_known_bug():
-        wait_until(lambda: "cannot lead: controller-3 (it hears" in get_finding_messages(cluster),
-                   "status names the controller", timeout_seconds=15)
 
 
 def list_voters(cluster, name):

@@ -1,4 +1,5 @@
 #include <array>
+#include <set>
 
 #include <fmt/ranges.h>
 
@@ -161,6 +162,20 @@ Duration get_control_state_age(const proto::ClusterStatus& status) {
   return age;
 }
 
+// Says why control processes that are listed as up may not be. Empty if they are.
+std::string_view describe_unconfirmed_state(const proto::ClusterStatus& status, Duration elapsed) {
+  // A process that failed just before this command is still listed as up.
+  if (get_control_state_age(status) > elapsed)
+    return "the leader has not heard the control processes since this command began";
+  std::set<std::pair<uint32_t, uint32_t>> peer_counts;
+  for (const proto::ProcessStatus& process : status.processes()) {
+    if (process.role() == "controller")
+      peer_counts.emplace(process.reachable_disk_count(), process.reachable_gateway_count());
+  }
+  return peer_counts.size() > 1 ? "the controllers hear different numbers of disks or gateways"
+                                : "";
+}
+
 class StatusCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
     options.add_duration(
@@ -182,10 +197,9 @@ class StatusCommand : public AdminCommand {
       std::vector<std::string> reason_list = list_wait_reasons(status);
       if (!is_volumes_only_) add_control_plane_reasons(status, reason_list);
       Duration timeout = timeout_.value_or(0s);
-      // A process that failed just before this command is still listed as up.
-      if (!is_volumes_only_ && reason_list.empty() && get_control_state_age(status) > elapsed) {
-        reason_list.emplace_back(
-            "the leader has not heard the control processes since this command began");
+      const std::string_view unconfirmed_state = describe_unconfirmed_state(status, elapsed);
+      if (!is_volumes_only_ && reason_list.empty() && !unconfirmed_state.empty()) {
+        reason_list.emplace_back(unconfirmed_state);
         timeout = std::max(timeout, kControlStateTimeout);
       }
       const std::string reasons = fmt::to_string(fmt::join(reason_list, "; "));

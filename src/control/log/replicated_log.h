@@ -55,6 +55,7 @@ class ReplicatedLog {
     return std::max({get_state().term, get_highest_seen_term(), highest_followed_term_});
   }
   uint64_t get_append_count() const { return append_count_; }
+  HeartbeatSummary summarize_heartbeats() const;
 
   void record_leader_heartbeat(uint64_t term);
   // A server has followed a leader of `term`, and ignores those of lower terms. So it never
@@ -91,7 +92,6 @@ class ReplicatedLog {
   void replace_state(StateMachine machine);
   Result<> apply_record(const proto::LogRecord& record);
   bool should_take_over(MonotonicTime read_start_time);
-  HeartbeatSummary summarize_heartbeats() const;
   bool contains_seen_position() const;
   // Whether the lost history has used the terms in which an unconfirmed restore continues.
   bool is_restored_term_too_low() const;

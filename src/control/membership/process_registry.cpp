@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kReportInterval = 250ms;
 constexpr Duration kSilenceTimeout = 3s;
+// Exceeds the time in which a server or a gateway connects to a controller that has returned.
+constexpr Duration kMissingPeerTimeout = 5s;
 // Gateways are not declared anywhere, so one that stays away this long counts as decommissioned.
 constexpr Duration kGatewayRetention = 10min;
 constexpr size_t kMaxGatewayCount = 100'000;
@@ -61,7 +63,11 @@ void ProcessRegistry::send_report() {
   proto::ProcessStatus& self = *own_report_.mutable_process();
   self.set_error(log_.is_rolled_back() ? kRolledBackLogError : log_.describe_read_failure());
   self.set_state(self.error().empty() ? "up" : "impaired");
+  self.set_reachable_disk_count(log_.summarize_heartbeats().own_disk_count);
+  self.set_reachable_gateway_count(static_cast<uint32_t>(std::ranges::count_if(
+      gateways_, [this](const auto& entry) { return is_connected(entry.second); })));
   send_to_peers(FrameType::kProcessReport, own_report_);
+  track_missing_peers();
 
   proto::ClusterStatus status;
   describe_control_plane(status);
@@ -112,10 +118,55 @@ void ProcessRegistry::handle_closed_connection(ConnectionId connection) {
   }
 }
 
+bool ProcessRegistry::is_connected(const Entry& entry) const {
+  return entry.connection != ConnectionId{} &&
+         runtime_.get_time() - entry.report_time < kSilenceTimeout;
+}
+
+std::string ProcessRegistry::describe_missing_peers(const proto::ProcessStatus& controller) const {
+  const uint32_t disk_count = own_report_.process().reachable_disk_count();
+  if (controller.reachable_disk_count() < disk_count)
+    return fmt::format("{} of {} disks", controller.reachable_disk_count(), disk_count);
+  uint32_t gateway_count = own_report_.process().reachable_gateway_count();
+  for (const auto& [address, entry] : controllers_) {
+    if (is_connected(entry))
+      gateway_count = std::max(gateway_count, entry.process.reachable_gateway_count());
+  }
+  if (controller.reachable_gateway_count() >= gateway_count) return "";
+  return fmt::format("{} of {} gateways", controller.reachable_gateway_count(), gateway_count);
+}
+
+void ProcessRegistry::track_missing_peers() {
+  for (const std::string& address : options_.controller_addresses) {
+    const proto::ProcessStatus controller = describe_controller(address);
+    if (controller.state() == "down" || describe_missing_peers(controller).empty()) {
+      missing_peer_start_times_.erase(address);
+    } else {
+      missing_peer_start_times_.try_emplace(address, runtime_.get_time());
+    }
+  }
+}
+
+void ProcessRegistry::add_missing_peer_error(proto::ProcessStatus& controller) const {
+  const auto start_time = missing_peer_start_times_.find(controller.address());
+  if (controller.state() != "up" || start_time == missing_peer_start_times_.end()) return;
+  const std::string counts = describe_missing_peers(controller);
+  if (counts.empty() || runtime_.get_time() - start_time->second < kMissingPeerTimeout) return;
+  controller.set_state("impaired");
+  controller.set_error(fmt::format(
+      "it hears {}: restart the others with the current cluster.controllers, or check their links",
+      counts));
+}
+
+proto::ProcessStatus ProcessRegistry::describe_controller(const std::string& address) const {
+  const auto peer = controllers_.find(address);
+  return peer != controllers_.end() ? describe_entry(peer->second) : own_report_.process();
+}
+
 proto::ProcessStatus ProcessRegistry::describe_entry(const Entry& entry) const {
   proto::ProcessStatus process = entry.process;
   const Duration silence = runtime_.get_time() - entry.report_time;
-  const bool is_up = entry.connection != ConnectionId{} && silence < kSilenceTimeout;
+  const bool is_up = is_connected(entry);
   if (is_up) process.set_state_age_seconds(to_seconds(silence));
   if (!is_up) process.set_state("down");
   if (!is_up && process.has_version()) process.set_absent_seconds(to_seconds(silence));
@@ -124,9 +175,8 @@ proto::ProcessStatus ProcessRegistry::describe_entry(const Entry& entry) const {
 
 void ProcessRegistry::describe_control_plane(proto::ClusterStatus& status) const {
   for (const std::string& address : options_.controller_addresses) {
-    const auto peer = controllers_.find(address);
-    *status.add_processes() =
-        peer != controllers_.end() ? describe_entry(peer->second) : own_report_.process();
+    proto::ProcessStatus& controller = *status.add_processes() = describe_controller(address);
+    if (log_.is_leader()) add_missing_peer_error(controller);
   }
   std::vector<LogMember> members = options_.get_log_members();
   std::ranges::sort(members, {}, &LogMember::name);

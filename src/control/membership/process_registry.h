@@ -38,6 +38,12 @@ class ProcessRegistry {
     MonotonicTime report_time;
   };
 
+  bool is_connected(const Entry& entry) const;
+  // Empty unless `controller` hears fewer disks than this one, or fewer gateways than any.
+  std::string describe_missing_peers(const proto::ProcessStatus& controller) const;
+  void track_missing_peers();
+  void add_missing_peer_error(proto::ProcessStatus& controller) const;
+  proto::ProcessStatus describe_controller(const std::string& address) const;
   proto::ProcessStatus describe_entry(const Entry& entry) const;
   void describe_control_plane(proto::ClusterStatus& status) const;
   void send_report();
@@ -50,6 +56,8 @@ class ProcessRegistry {
   proto::ProcessReport own_report_;
   std::map<std::string, Entry> controllers_;  // By address.
   std::map<std::string, Entry> gateways_;     // By name.
+  // By address: since when describe_missing_peers has not been empty.
+  std::map<std::string, MonotonicTime> missing_peer_start_times_;
   std::map<ConnectionId, std::string> gateway_names_;
   std::set<ConnectionId> client_connections_;
   std::unique_ptr<ControllerConnection> peers_;
