@@ -9,4 +9,7 @@ apart, so for up to 1.5 s the leader asserted an outage that it could not know, 
 report of a stall, still makes it unavailable at once. Trusting the peers' earlier reports was rejected: the volumes of a frozen server
 would then count as serving.
 
+**Limit.** A volume whose two members fall silent together is unavailable at once, as
+`StaleCopyTest.UnavailableVolumeDoesNotAffectOthers` requires. That is wrong for 1.5 s if only the leader has lost both.
+
 **Test.** `test_volume_is_never_unavailable_when_only_the_leader_loses_a_member`.

@@ -107,9 +107,11 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
     return disks.get_presence(primary) == presence || disks.get_presence(buddy) == presence;
   };
   if (has_member(Presence::kUnknown) && !has_member(Presence::kDown)) return kUnknownHealth;
+  const bool awaits_link_report =
+      stall == Stall::kNone && (disks.is_running(primary) || disks.is_running(buddy));
   const auto may_hold_role = [&](const Disk& disk) {
     const bool may_run =
-        disks.is_running(disk) || (stall == Stall::kNone && disks.is_absence_unconfirmed(disk));
+        disks.is_running(disk) || (awaits_link_report && disks.is_absence_unconfirmed(disk));
     return may_run && volume.epoch > disk.start_epoch;
   };
   if (!may_hold_role(primary) || !may_hold_role(buddy) || !volume.is_complete(volume.primary)) {
