@@ -6,7 +6,6 @@ import time
 import pytest
 
 from harness import KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
 from timed_export import TimedExport
 
@@ -39,13 +38,16 @@ def full_retained_copy(create_mounted_cluster):  # noqa: F811
     return cluster, server
 
 
-@known_bug("a retained copy does not learn of a snapshot's deletion", is_intermittent=True)
-def test_snapshot_deletion_frees_a_full_retained_copy(full_retained_copy):
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_snapshot_deletion_frees_a_full_retained_copy(full_retained_copy, is_absent):
     cluster, server = full_retained_copy
+    if is_absent:
+        cluster.kill(server)
     cluster.run("snapshot", "delete", "disk@first")
+    if is_absent:
+        cluster.start(server)
     result = cluster.run("status", "--wait", TIMEOUT_SECONDS, check=False)
-    with check_known_bug():
-        assert result.returncode == 0, f"{server} stays full"
+    assert result.returncode == 0, f"{server} stays full"
 
 
 def test_drain_of_a_full_server_starts_at_once(full_retained_copy):

@@ -136,6 +136,8 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     } else {
       sessions_.send_view(buddy, change.id, volume);
     }
+    for (const Copy& copy : volume->copies)
+      sessions_.announce_deleted_snapshots(context_.get_disk(copy.disk), *volume);
   } else {
     volume_statistics_.erase_volume(change.id);
     copies_.handle_deleted_volume(change.id,
@@ -150,7 +152,12 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
 }
 
 void Leader::handle_disk_change(DiskId disk) {
-  if (context_.state.disks.find(disk) != nullptr) planner_.on_disk_changed(disk);
+  const Disk* record = context_.state.disks.find(disk);
+  if (record == nullptr) return;
+  planner_.on_disk_changed(disk);
+  if (context_.monitor.get_status(*record).condition != proto::CONDITION_FULL_DISK) return;
+  for (const VolumeId id : record->volumes)
+    sessions_.announce_deleted_snapshots(*record, *context_.state.volumes.find(id));
 }
 
 // Idle links are rarely pinged, so the partners would notice a failure later than the controller.

@@ -140,6 +140,15 @@ void ServerSessions::announce_deleted_parent(VolumeId parent) {
   }
 }
 
+void ServerSessions::announce_deleted_snapshots(const Disk& recipient, const Volume& volume) {
+  // CopyVerifier needs the stored view of an unverified copy.
+  if (volume.get_lineage().decided_sequence() != 0 && !volume.is_member(recipient.id) &&
+      context_.monitor.get_status(recipient).condition == proto::CONDITION_FULL_DISK &&
+      !recipient.is_unverified(volume)) {
+    send_view(recipient, volume.id, &volume);
+  }
+}
+
 void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {
   if (!has_session(recipient)) return;
   std::vector<VolumeId>& ids = sessions_[recipient.index]->deferred_volumes;
@@ -169,6 +178,7 @@ size_t ServerSessions::send_membership_views(const Disk& disk) {
   for (const VolumeId id : disk.volumes) {
     const Volume* volume = context_.state.volumes.find(id);
     if (volume->is_member(disk.id)) send_view(disk, id, volume);
+    announce_deleted_snapshots(disk, *volume);
   }
   return disk.volumes.size();
 }

@@ -32,6 +32,9 @@ class ServerSessions {
   void announce_address(const Disk& disk);
   // Sends a view to the primary of each clone whose snapshot `parent` no longer has.
   void announce_deleted_parent(VolumeId parent);
+  // Sends a view to a non-member whose disk is full. It gets no prepare or fill, so nothing else
+  // would make it free the blocks of deleted snapshots.
+  void announce_deleted_snapshots(const Disk& recipient, const Volume& volume);
 
   // Does nothing without a session. `volume` is null if it has been deleted.
   void send_view(const Disk& recipient, VolumeId id, const Volume* volume);
