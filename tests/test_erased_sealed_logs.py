@@ -1,0 +1,31 @@
+"""A write that both members have sealed is not given up without a forced vouch."""
+
+from harness import wait_until
+from known_bugs import check_known_bug, known_bug
+from test_damage import BLOCK_BYTES, get_store
+from test_store_damage import NEW_BLOCK, OLD_BLOCK, is_sealed, zero_log_from_batch
+from timed_export import TimedExport
+
+
+@known_bug("two truncated members continue although their seals prove a lost write",
+           is_intermittent=True)
+def test_write_erased_from_both_sealed_logs_is_not_reverted(create_cluster):
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    volume = cluster.create_volume("disk")
+    members = volume["primary"], volume["buddy"]
+    stores = [get_store(cluster, member) for member in members]
+    controllers = list(cluster.get_processes("controller"))
+    export = TimedExport(cluster, "disk", timeout_seconds=15)
+    assert export.write_data(0, OLD_BLOCK) == "ok"
+    # A heartbeat with the last write's position would get the stores quarantined.
+    cluster.kill(*controllers)
+    assert export.write_data(0, NEW_BLOCK) == "ok"
+    wait_until(lambda: all(is_sealed(store, NEW_BLOCK) for store in stores), "both logs are sealed")
+    cluster.kill(*members)
+    for store in stores:
+        zero_log_from_batch(store, NEW_BLOCK)
+
+    cluster.start(*controllers, *members)
+    is_reverted = export.read_data(0, BLOCK_BYTES) == OLD_BLOCK
+    with check_known_bug():
+        assert not is_reverted
