@@ -22,7 +22,17 @@ Seed 73000481 showed it in a working copy of this change. An anonymous remote gu
 silent. That connection's write arrived after the new claim, and voided it. The first guess, that the claim had overtaken a write
 that awaited a repair, was wrong: the trace has no such wait.
 
-No fix exists without a tag. A silent holder that recovers and writes after another anonymous client has opened the export gives the
-same input, and that client must not write. Closing the silent connection at the open
-[lets a reader end a guest](reader-disconnects-silent-writer.md).
-`test_anonymous_guest_writes_although_its_abandoned_write_is_delayed` is an expected failure.
+A silent holder that recovers and writes after another anonymous client has opened the export sends the same bytes, and that
+client must not write. Closing the silent connection at the open [lets a reader end a guest](reader-disconnects-silent-writer.md).
+The conclusion that no fix exists overlooked the close that follows an abandoned write.
+
+**Fix.** The next write of a connection that was silent during such an open waits 1 s, and a close discards it unanswered. The new
+connection's first write waits up to 3 s for that close. Both are only waits, so no client gains a right to write.
+
+**Cost.** One write of a recovered anonymous holder takes 1 s longer, and its rival's refusal 3 s.
+
+**Tests.** `SilentAnonymousWriterTest.DelayedWriteIsDroppedWithItsConnection` and `FirstWriteWaitsForTheDelayedClose` failed without
+the fix, and `test_anonymous_guest_writes_although_its_abandoned_write_is_delayed` is now strict.
+
+**Open.** If the close arrives over 1 s after the write, the gateway has acknowledged that write, and cannot tell that nobody read the
+reply. A longer wait only moves the limit. `DelayedWriteIsDroppedAlthoughItsCloseIsLate` is an expected failure.

@@ -112,8 +112,6 @@ def test_only_guest_writes_although_its_predecessors_disconnect_is_delayed(creat
         assert error_number == 0
 
 
-@known_bug("the delayed write looks like that of another client, which has recovered",
-           is_intermittent=True)
 @in_private_namespaces
 def test_anonymous_guest_writes_although_its_abandoned_write_is_delayed(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -138,14 +136,7 @@ def test_anonymous_guest_writes_although_its_abandoned_write_is_delayed(create_c
             connection.settimeout(60)
             with contextlib.suppress(ConnectionResetError):
                 connection.recv(1)
-        error_number = 0
-        try:
-            reconnected.pwrite(SECTOR, 0)
-        except nbd.Error as error:
-            error_number = error.errnum
-    assert error_number in (0, errno.EPERM)
-    with check_known_bug():
-        assert error_number == 0
+        reconnected.pwrite(SECTOR, 0)
 
 
 def list_local_ports(pid):

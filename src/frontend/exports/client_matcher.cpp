@@ -25,6 +25,12 @@ bool is_silent(NbdSocket& socket, Duration waited) {
   return !socket.get_peer().is_process && socket.probe_peer() > waited;
 }
 
+// The probes of an earlier wait count, so that an open and its first write share one timeout.
+bool is_silence_confirmed(NbdSocket& socket, Duration waited) {
+  return (waited >= kProbeTimeout || socket.has_probe_timed_out()) &&
+         is_silent(socket, std::max(waited, kProbeTimeout));
+}
+
 }  // namespace
 
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record) {
@@ -86,11 +92,13 @@ bool close_dead_connections(const Session& session, Duration waited, bool may_cl
   for (NbdSocket* socket : std::vector(session.sockets)) {
     // The unread bytes of a closed connection may hold its disconnect command.
     const bool has_closed = socket->has_peer_closed();
-    if (!has_closed && !is_silent(*socket, waited)) continue;
-    if (waited < kProbeTimeout) {
-      is_decided = false;
-    } else if (has_closed || may_close_silent) {
-      socket->close_with_error("the client does not answer");
+    if (has_closed ? waited >= kProbeTimeout : is_silence_confirmed(*socket, waited)) {
+      socket->record_probe_timeout();
+      if (has_closed || may_close_silent) socket->close_with_error("the client does not answer");
+    } else if (waited < kProbeTimeout) {
+      // An abandoned connection answers again shortly before its close arrives.
+      const bool awaits_close = may_close_silent && session.may_be_superseded;
+      is_decided &= !has_closed && !awaits_close && !is_silent(*socket, waited);
     }
   }
   return is_decided;
@@ -98,7 +106,7 @@ bool close_dead_connections(const Session& session, Duration waited, bool may_cl
 
 bool has_live_connection(const Session& session, Duration waited) {
   return std::ranges::any_of(session.sockets, [waited](NbdSocket* socket) {
-    return waited < kProbeTimeout || !is_silent(*socket, waited);
+    return !is_silence_confirmed(*socket, waited);
   });
 }
 

@@ -34,7 +34,8 @@ bool is_same_export(const SessionRecord& record, const VolumeInfo& info);
 
 // Closes the session's connections whose peers are gone. Returns false while that is unknown for
 // one of them, which ends when `waited`, the time since the first call, reaches a timeout. Without
-// `may_close_silent`, a peer that only fails to answer keeps its connection.
+// `may_close_silent`, a peer that only fails to answer keeps its connection. With it, an answer
+// does not end the wait for a session with may_be_superseded.
 bool close_dead_connections(const Session& session, Duration waited, bool may_close_silent);
 // Whether the session has a connection that close_dead_connections has not found silent.
 bool has_live_connection(const Session& session, Duration waited);

@@ -45,7 +45,8 @@ std::optional<Result<>> ExportHandle::check_write_access() {
                           ? ""
                           : ": another client has written since this one opened it");
   }
-  if (session_->is_admitted_writer && export_->writing_owner == record.claim.owner) {
+  if (session_->is_admitted_writer && !session_->may_be_superseded &&
+      export_->writing_owner == record.claim.owner) {
     may_be_other_reader_ = false;
     return Result<>();
   }

@@ -227,9 +227,12 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
     // An open takes nothing from another client, whose silent connection may recover.
     if (match != Match::kNone || session->record.role == SessionRole::kWriter ||
         session->record.continues_last_writer) {
+      const Duration waited = runtime_.get_time() - opening.start_time;
       is_decided &= close_dead_connections(
-          *session, runtime_.get_time() - opening.start_time,
+          *session, waited,
           /*may_close_silent=*/match == Match::kCertain && !opening.record.tag.empty());
+      session->may_be_superseded |= match == Match::kPossible && !session->sockets.empty() &&
+                                    !has_live_connection(*session, waited);
     }
   }
   return is_decided;

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "frontend/testing/gateway_fixture.h"
+#include "simulator/known_miss.h"
 
 namespace buddy::test {
 namespace {
@@ -488,6 +489,71 @@ TEST_F(ExportOpenerTest, ReadersLeaveASilentWriterItsConnection) {
   world.get_network().heal_partitions();
   writer.reply_timeout = 60s;
   EXPECT_EQ(write_text(writer, "a"), nbd::kSuccess);
+}
+
+// The second anonymous connection may be the silent writer's reconnect, or another client.
+class SilentAnonymousWriterTest : public ExportOpenerTest {
+ protected:
+  void SetUp() override {
+    world.get_network().set_max_retransmission_timeout(200ms);
+    first = &start_writer(kRemote);
+    world.get_network().isolate_host(guest_host);
+    client_host = &world.add_host("second");
+    second = &open_as(kRemote);
+  }
+
+  void deliver_delayed_write() {
+    first->send_write(0, "a");
+    world.get_network().heal_partitions();
+    world.run_for(400ms);
+  }
+
+  NbdTestClient* first = nullptr;
+  NbdTestClient* second = nullptr;
+};
+
+TEST_F(SilentAnonymousWriterTest, FirstWriteDoesNotRepeatTheProbeTimeoutOfItsOpen) {
+  const Duration start_time = world.get_time();
+  EXPECT_EQ(write_text(*second, "b"), nbd::kSuccess);
+  EXPECT_LT(world.get_time() - start_time, 1s);
+}
+
+TEST_F(SilentAnonymousWriterTest, DelayedWriteIsDroppedWithItsConnection) {
+  deliver_delayed_write();
+  close_client(*first);
+  EXPECT_EQ(second->read_range(0, 1), "w");
+  EXPECT_EQ(write_text(*second, "b"), nbd::kSuccess);
+}
+
+TEST_F(SilentAnonymousWriterTest, FirstWriteWaitsForTheDelayedClose) {
+  deliver_delayed_write();
+  world.schedule(300ms, [this] { first->stream.reset(); });
+  second->send_write(kBlockBytes, "b");
+  EXPECT_EQ(second->receive_simple_reply(), nbd::kSuccess);
+}
+
+TEST_F(SilentAnonymousWriterTest, DelayedWriteIsDroppedAlthoughItsCloseIsLate) {
+  deliver_delayed_write();
+  world.run_for(2s);
+  close_client(*first);
+  check_known_failure(second->read_range(0, 1) == "w",
+                      "the delayed write looks like that of another client, which has recovered");
+}
+
+TEST_F(SilentAnonymousWriterTest, RecoveredIdleWriterKeepsTheVolume) {
+  world.get_network().heal_partitions();
+  EXPECT_EQ(write_text(*second, "b"), nbd::kNotPermitted);
+  EXPECT_EQ(write_text(*first, "a"), nbd::kSuccess);
+}
+
+TEST_F(SilentAnonymousWriterTest, RecoveredWriterKeepsTheVolumeWhileItsWriteWaits) {
+  deliver_delayed_write();
+  second->send_write(kBlockBytes, "b");
+  EXPECT_EQ(second->receive_simple_reply(), nbd::kNotPermitted);
+  EXPECT_EQ(first->receive_simple_reply(), nbd::kSuccess);
+  const Duration start_time = world.get_time();
+  EXPECT_EQ(write_text(*first, "c"), nbd::kSuccess);
+  EXPECT_LT(world.get_time() - start_time, 500ms);
 }
 
 TEST_F(ExportOpenerTest, BehindAProxyOnlyTheDisconnectCommandEndsASession) {

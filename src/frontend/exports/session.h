@@ -59,6 +59,9 @@ struct Session {
   // The gateway has restarted or aborted the holder's connection, and its process still runs. An
   // idle client does not notice that, so it counts as connected.
   bool is_idle_holder = false;
+  // The connection was silent during an open that may be its client's reconnect, and has not
+  // written since. A delayed write of an abandoned connection would void the reconnect's claim.
+  bool may_be_superseded = false;
   // Keeps the volume open, so that it counts as attached, while the client may reconnect and write.
   std::shared_ptr<Export> retained_export;
   MonotonicTime next_refresh_time{};

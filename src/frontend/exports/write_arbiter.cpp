@@ -7,6 +7,9 @@
 namespace buddy {
 namespace {
 
+// The close of an abandoned connection follows its delayed writes, and discards the waiting ones.
+constexpr Duration kDelayedCloseTimeout = 1s;
+
 void announce_moved_owner(const std::shared_ptr<Export>& target) {
   // The volume owns this callback, which must therefore not own the export.
   target->volume->announce_moved_owner(target->moved_owner,
@@ -59,6 +62,11 @@ void WriteArbiter::update_moved_owner(const std::string& volume_name,
 
 void WriteArbiter::start_attach(const Attach& attach) {
   if (attach.session->sockets.empty() && !attach.session->is_idle_holder) return;
+  const Duration waited = runtime_.get_time() - attach.start_time;
+  if (attach.session->may_be_superseded && waited < kDelayedCloseTimeout) {
+    return retries_.push([this, attach] { start_attach(attach); });
+  }
+  attach.session->may_be_superseded = false;
   const SessionRecord& record = attach.session->record;
   Export& target = *attach.target;
   if (target.writing_owner == record.claim.owner) return attach.callback({});
@@ -67,7 +75,7 @@ void WriteArbiter::start_attach(const Attach& attach) {
   if (!record.claim.is_handover() ||
       (record.claim.is_granted() && !record.claim.is_under_permit())) {
     for (const auto& writer : list_other_writers(record.volume_name, target, record.claim.owner)) {
-      is_ready &= close_dead_connections(*writer, runtime_.get_time() - attach.start_time,
+      is_ready &= close_dead_connections(*writer, waited,
                                          /*may_close_silent=*/true);
     }
   }

@@ -67,6 +67,9 @@ class NbdSocket {
   bool has_local_peer_closed() const {
     return peer_.is_process && stream_->has_local_peer_closed();
   }
+  // Whether the peer has ever left probe_peer unanswered for a whole timeout. The probes continue.
+  bool has_probe_timed_out() const { return has_probe_timed_out_; }
+  void record_probe_timeout() { has_probe_timed_out_ = true; }
   // Once the socket is closed: whether the peer closed or reset it first.
   bool has_peer_closed() const { return is_open() ? stream_->has_peer_closed() : has_peer_closed_; }
   // Whether close_with_error has closed the socket while the peer had it open.
@@ -95,6 +98,7 @@ class NbdSocket {
   bool is_closing_ = false;
   bool has_peer_closed_ = false;
   bool is_aborted_ = false;
+  bool has_probe_timed_out_ = false;
 };
 
 // Fills a fixed-size destination from input that arrives in pieces.
