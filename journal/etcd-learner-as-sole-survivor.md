@@ -8,4 +8,11 @@ The model that introduced learners suspected it from an upstream report. With re
 **Fix.** The launcher already appends an entry to the write-ahead log. It now also appends the member's promotion. etcd
 ignores that for a voter, so the launcher need not read the membership.
 
-**Test.** `test_learner_can_become_the_sole_survivor`.
+**A second case.** The model that tested the control plane suspected the same panic for a member that stopped before it
+had received its own addition. It reproduced on a log whose metadata was edited to a new member identifier.
+`--force-new-cluster` adds an absent member by itself, but took the appended promotion for the addition, and etcd then
+rejected the promotion of an unknown member. The launcher now appends an addition before the promotion. Its peer URL is a
+placeholder, because such a log can still list the previous identity with the real one. The launcher's child replaces it.
+
+**Tests.** `test_learner_can_become_the_sole_survivor` and
+`test_sole_survivor_starts_from_a_log_without_its_own_addition`.

@@ -1,5 +1,6 @@
 """`status` tells whether the control plane survives the loss of one more etcd member."""
 
+import re
 import shutil
 import socket
 
@@ -8,8 +9,9 @@ import pytest
 from control_plane import confirm_restore
 from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, call_member, connect_member,
                           get_data_directory, get_etcd_command, get_finding_messages,
-                          get_member_status, run_without_launcher, try_call,
+                          get_member_status, read_log, run_without_launcher, try_call,
                           wait_for_control_leader)
+from etcd_write_ahead_log import encode_varint, replace_in_write_ahead_log
 from harness import SECTOR, wait_until
 
 
@@ -143,6 +145,56 @@ def test_learner_can_become_the_sole_survivor(create_cluster):
     confirm_restore(cluster)
     cluster.run("status", "--wait", "120s")
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_sole_survivor_starts_from_a_log_without_its_own_addition(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    cluster.write_volume("disk", SECTOR)
+    header = get_member_status(cluster, "etcd-3")["header"]
+    cluster.kill(*CONTROLLERS)
+    append_raft_entries(cluster, "etcd-3", 2)  # etcd can apply an entry before it has stored it.
+    cluster.kill("etcd-3")
+    cluster.destroy("etcd-1", "etcd-2")
+    # An interrupted rejoin leaves the same: a new identity, whose log lists only the previous one.
+    identifier = int(header["member_id"])
+    suffix = b"\x10" + encode_varint(int(header["cluster_id"]))
+    replace_in_write_ahead_log(cluster, "etcd-3", encode_varint(identifier) + suffix,
+                               encode_varint(identifier ^ 1) + suffix)
+
+    cluster.start("etcd-3", "--flag", "sole-survivor")
+    assert int(get_member_status(cluster, "etcd-3")["header"]["member_id"]) == identifier ^ 1
+    cluster.start("etcd-1", "etcd-2", *CONTROLLERS)
+    confirm_restore(cluster)
+    wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_waiting_member_names_the_procedure_after_every_address_has_changed(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    processes = cluster.get_processes()
+    cluster.kill(*(name for name in processes if name not in MEMBERS))
+    for name in MEMBERS:
+        append_raft_entries(cluster, name, 2)  # etcd can apply an entry before it has stored it.
+    cluster.kill(*MEMBERS)
+    host = processes["etcd-1"]["host"]
+    network, _, host_number = host.rpartition(".")
+    for path in [cluster.directory / "topology.toml", cluster.config]:
+        path.write_text(path.read_text().replace(host, f"{network}.{int(host_number) % 250 + 1}"))
+    cluster.start(*MEMBERS)
+    wait_until(lambda: any("once with --sole-survivor" in read_log(cluster, name)
+                           for name in MEMBERS), "the waiting member names --sole-survivor")
+
+    def get_logged_position(name):
+        return tuple(map(int, re.findall(r"term=(\d+) index=(\d+)", read_log(cluster, name))[-1]))
+
+    cluster.kill(*MEMBERS)
+    *others, survivor = sorted(MEMBERS, key=get_logged_position)
+    cluster.destroy(*others)
+    cluster.start(survivor, "--flag", "sole-survivor")
+    cluster.start(*(name for name in processes if name != survivor))
+    confirm_restore(cluster)
+    cluster.run("status", "--wait", "120s")
 
 
 def test_removed_members_cannot_rejoin_when_their_units_restart(create_cluster):

@@ -184,16 +184,22 @@ bool apply_version(std::string_view revision_key, ByteSpan encoded,
   return version.integers[kModificationRevision] == load_big_endian(revision_key);
 }
 
+// A key of the bucket "alarm" is an etcdserverpb.AlarmMember.
+EtcdAlarm parse_alarm(std::string_view key) {
+  const EtcdMessage alarm(std::as_bytes(std::span(key)));
+  return {.member_identifier = alarm.integers[1], .type = alarm.integers[2]};
+}
+
 }  // namespace
 
 Result<DatabaseSummary> inspect_database(ByteSpan database) {
   uint64_t consistent_index = 0;
-  bool has_alarm = false;
+  std::set<EtcdAlarm> alarms;
   std::map<std::string, std::string, std::less<>> values;
   PageTreeReader reader(database,
                         [&](std::string_view bucket_name, std::string_view key, ByteSpan value) {
                           if (bucket_name == "key") return apply_version(key, value, values);
-                          if (bucket_name == "alarm") has_alarm = true;
+                          if (bucket_name == "alarm") alarms.insert(parse_alarm(key));
                           if (bucket_name != "meta" || key != "consistent_index") return true;
                           if (value.size() != sizeof(uint64_t)) return false;
                           consistent_index = load_big_endian(to_text(value));
@@ -206,8 +212,10 @@ Result<DatabaseSummary> inspect_database(ByteSpan database) {
     return make_error(ErrorCode::kDamaged, "etcd's database lacks its keys or consistent_index");
   }
   return verify_stored_log(values).map([&](const StoredHead& head) {
-    DatabaseSummary summary{consistent_index, head.last_index};
-    if (has_alarm) return summary;
+    DatabaseSummary summary{.consistent_index = consistent_index,
+                            .last_record_index = head.last_index,
+                            .alarms = alarms};
+    if (!alarms.empty()) return summary;
     for (const std::string& key : {std::string(kHeadKey), std::string(kTruncationKey)}) {
       summary.compared_values.push_back({key, values[key]});
     }

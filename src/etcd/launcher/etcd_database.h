@@ -2,11 +2,22 @@
 
 // The database file of etcd 3.4 or 3.5, which has no checksums of its own.
 
+#include <compare>
+#include <set>
+
 #include "common/buffer.h"
 #include "common/result.h"
 #include "etcd/client/etcd_api.h"
 
 namespace buddy {
+
+// While any alarm is active, etcd rejects every put, even a committed one.
+struct EtcdAlarm {
+  uint64_t member_identifier = 0;
+  uint64_t type = 0;  // NOSPACE or CORRUPT, as etcdserverpb.AlarmType.
+
+  auto operator<=>(const EtcdAlarm&) const = default;
+};
 
 struct DatabaseSummary {
   uint64_t consistent_index = 0;   // etcd applies only the Raft entries after it.
@@ -14,6 +25,7 @@ struct DatabaseSummary {
   // The keys that an append compares, with "" for an absent one. Empty during an alarm of etcd,
   // when no append succeeds.
   std::vector<KeyValue> compared_values;
+  std::set<EtcdAlarm> alarms;
 };
 
 // Verifies the page tree, the encoding of every version of every key, and that the control log is

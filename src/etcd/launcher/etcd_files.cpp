@@ -36,23 +36,52 @@ std::string encode_message(std::initializer_list<uint64_t> integers, const std::
   return encoded;
 }
 
-// An InternalRaftRequest of etcd with a PutRequest.
-std::string encode_put_request(const KeyValue& entry) {
-  google::protobuf::UnknownFieldSet put;
-  put.AddLengthDelimited(1, entry.key);
-  put.AddLengthDelimited(2, entry.value);
+// The fields of etcd's InternalRaftRequest.
+enum RequestField { kPutRequest = 4, kAlarmRequest = 10 };
+
+std::string encode_request(RequestField field, const std::string& content) {
   google::protobuf::UnknownFieldSet request;
-  put.SerializeToString(request.AddLengthDelimited(4));
+  request.AddLengthDelimited(field, content);
   request.AddLengthDelimited(100, encode_message({/*identifier=*/1}));  // The header.
   std::string encoded;
   request.SerializeToString(&encoded);
   return encoded;
 }
 
-// A ConfChange of Raft that promotes a learner. etcd ignores it for a member that has a vote.
-std::string encode_promotion(uint64_t member_identifier) {
-  const Json context = {{"id", member_identifier}, {"isPromote", true}};
+std::string encode_put_request(const KeyValue& entry) {
+  google::protobuf::UnknownFieldSet put;
+  put.AddLengthDelimited(1, entry.key);
+  put.AddLengthDelimited(2, entry.value);
+  std::string encoded;
+  put.SerializeToString(&encoded);
+  return encode_request(kPutRequest, encoded);
+}
+
+// etcd ignores it if `alarm` is not active.
+std::string encode_deactivation_request(EtcdAlarm alarm) {
+  return encode_request(kAlarmRequest, encode_message({/*action=DEACTIVATE*/ 2,
+                                                       alarm.member_identifier, alarm.type}));
+}
+
+// A ConfChange of Raft.
+std::string encode_voter_change(uint64_t member_identifier, Json context) {
+  context["id"] = member_identifier;
   return encode_message({/*identifier=*/1, /*type=AddNode*/ 0, member_identifier}, context.dump());
+}
+
+// For a member that stopped before it had received its own addition. etcd ignores it for any other.
+// It would also ignore it if another member had the same peer URL, as this one's previous identity
+// does. So the URL is a placeholder, which MemberPeers::publish_peer_address replaces.
+std::string encode_addition(uint64_t member_identifier) {
+  const std::string url =
+      make_member_url(fmt::format("127.{}.{}.{}:0", member_identifier >> 16 & 0xFF,
+                                  member_identifier >> 8 & 0xFF, member_identifier & 0xFF));
+  return encode_voter_change(member_identifier, {{"peerURLs", Json::array({url})}});
+}
+
+// For a learner. etcd ignores it for a member that has a vote.
+std::string encode_promotion(uint64_t member_identifier) {
+  return encode_voter_change(member_identifier, {{"isPromote", true}});
 }
 
 // CRC-32C.
@@ -104,16 +133,22 @@ class WriteAheadLogReader {
   // Where the valid records of the last segment end.
   uint64_t get_end_offset() const { return end_offset_; }
 
-  // Returns the next frames: Raft entries with `request` and with this member's promotion, and a
-  // hard state that commits them.
-  std::string encode_commit_frames(const std::string& request) {
+  // Includes those of overwritten entries and those that are no longer active.
+  const std::set<EtcdAlarm>& get_alarms() const { return alarms_; }
+
+  // Returns the next frames: Raft entries with `requests` and with this member's addition and
+  // promotion, and a hard state that commits them.
+  std::string encode_commit_frames(const std::vector<std::string>& requests) {
     const uint64_t term = std::max(term_, position_.term) + kRaftTermMargin;
-    const uint64_t index = position_.index + 1;
-    std::string frames =
-        encode_frame(kEntry, encode_message({kRequestEntry, term, index}, request));
-    frames += encode_frame(kEntry, encode_message({kMembershipEntry, term, index + 1},
-                                                  encode_promotion(member_identifier_)));
-    return frames + encode_frame(kState, encode_message({term, /*vote=*/0, index + 1}));
+    uint64_t index = position_.index;
+    std::string frames;
+    const auto append_entry = [&](EntryType type, const std::string& data) {
+      frames += encode_frame(kEntry, encode_message({type, term, ++index}, data));
+    };
+    for (const std::string& request : requests) append_entry(kRequestEntry, request);
+    append_entry(kMembershipEntry, encode_addition(member_identifier_));
+    append_entry(kMembershipEntry, encode_promotion(member_identifier_));
+    return frames + encode_frame(kState, encode_message({term, /*vote=*/0, index}));
   }
 
  private:
@@ -167,8 +202,16 @@ class WriteAheadLogReader {
       position_ = {.term = fields[2], .index = fields[3]};
       const std::string_view request = message.strings[4];
       append_finder_.add_entry(position_.index, fields[1] == kRequestEntry ? request : "");
+      if (fields[1] == kRequestEntry) collect_alarm(request);
     }
     return true;
+  }
+
+  void collect_alarm(std::string_view request) {
+    const EtcdMessage message(std::as_bytes(std::span(request)));
+    if (message.strings[kAlarmRequest].empty()) return;
+    const EtcdMessage alarm(std::as_bytes(std::span(message.strings[kAlarmRequest])));
+    alarms_.insert({.member_identifier = alarm.integers[2], .type = alarm.integers[3]});
   }
 
   void add_snapshot(RaftPosition snapshot) {
@@ -189,6 +232,7 @@ class WriteAheadLogReader {
   uint64_t cluster_identifier_ = 0;
   RaftPosition position_;
   std::set<RaftPosition> snapshots_;
+  std::set<EtcdAlarm> alarms_;
 };
 
 std::set<fs::path> list_segments(const fs::path& directory) {
@@ -225,11 +269,17 @@ Result<WriteAheadLogSummary> inspect_write_ahead_log(const fs::path& directory,
   return read_segments(list_segments(directory), reader);
 }
 
-Result<> commit_write_ahead_log(const fs::path& directory, const KeyValue& marker) {
+Result<> commit_write_ahead_log(const fs::path& directory, const KeyValue& marker,
+                                const std::set<EtcdAlarm>& database_alarms) {
   const std::set<fs::path> segments = list_segments(directory);
   WriteAheadLogReader reader;
   RETURN_IF_ERROR(read_segments(segments, reader));
-  const std::string frames = reader.encode_commit_frames(encode_put_request(marker));
+  std::set<EtcdAlarm> alarms = reader.get_alarms();
+  alarms.insert(database_alarms.begin(), database_alarms.end());
+  std::vector<std::string> requests;
+  std::ranges::transform(alarms, std::back_inserter(requests), encode_deactivation_request);
+  requests.push_back(encode_put_request(marker));
+  const std::string frames = reader.encode_commit_frames(requests);
   const auto offset = static_cast<off_t>(reader.get_end_offset());
   const FileDescriptor file(open(segments.rbegin()->c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.is_open() || ftruncate(file.get(), offset) != 0 ||

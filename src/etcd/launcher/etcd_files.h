@@ -4,9 +4,11 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "common/result.h"
 #include "etcd/client/etcd_api.h"
+#include "etcd/launcher/etcd_database.h"
 #include "etcd/launcher/start_decision.h"
 
 namespace buddy {
@@ -25,9 +27,13 @@ Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path
 
 // Appends an entry that puts `marker`, which etcd then applies before any client's request, and
 // marks every entry as committed. etcd persists its commit index lazily, and --force-new-cluster
-// drops the entries after it, although they may have been acknowledged. Also promotes a learner,
-// because that option removes every other voter.
-Result<> commit_write_ahead_log(const std::filesystem::path& directory, const KeyValue& marker);
+// drops the entries after it, although they may have been acknowledged. Also makes this member a
+// voter, because that option removes every other one.
+//
+// etcd would reject `marker` during an alarm, so earlier entries deactivate `database_alarms` and
+// every alarm that the log names.
+Result<> commit_write_ahead_log(const std::filesystem::path& directory, const KeyValue& marker,
+                                const std::set<EtcdAlarm>& database_alarms);
 
 // Verifies the file with etcd's membership as of `position`. Fails with kDamaged.
 Result<> inspect_raft_snapshot(const std::filesystem::path& directory, RaftPosition position);

@@ -32,6 +32,17 @@ Result<> recreate_file(const fs::path& path, std::string_view content) {
   return create_private_file(path, content);
 }
 
+// An absent `directory` counts as empty.
+Result<std::vector<fs::path>> list_directory(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return paths;
+  return make_error(ErrorCode::kIoError, "cannot list {}: {}", directory.string(), error.message());
+}
+
 }  // namespace
 
 Result<> MemberDirectory::acquire_lock() const {
@@ -109,8 +120,27 @@ Result<> MemberDirectory::authorize_bootstrap(uint64_t token) const {
   return replace_file(get_authorization_path(), std::to_string(token), /*is_durable=*/true);
 }
 
+// etcd starts from its database, or from one that came with a snapshot just before a crash.
+Result<std::set<EtcdAlarm>> MemberDirectory::list_database_alarms() const {
+  const auto paths = list_directory(get_database_path().parent_path());
+  RETURN_IF_ERROR(paths);
+  std::set<EtcdAlarm> alarms;
+  for (const fs::path& path : *paths) {
+    if (path != get_database_path() && !path.string().ends_with(".snap.db")) continue;
+    Result<DatabaseSummary> database = inspect_database(read_file_or_empty(path).span());
+    if (!database) {
+      return make_error(database.error().code, "cannot read the alarms of {}: {}", path.string(),
+                        database.error().message);
+    }
+    alarms.merge(database->alarms);
+  }
+  return alarms;
+}
+
 Result<> MemberDirectory::commit_all_entries() const {
-  return commit_write_ahead_log(get_member_path() / "wal", make_truncation_marker());
+  const auto alarms = list_database_alarms();
+  RETURN_IF_ERROR(alarms);
+  return commit_write_ahead_log(get_member_path() / "wal", make_truncation_marker(), *alarms);
 }
 
 Result<> MemberDirectory::discard_data() const {
@@ -133,14 +163,11 @@ Result<> MemberDirectory::prepare_start(const std::string& certificate) const {
 }
 
 Result<std::vector<fs::path>> MemberDirectory::list_received_databases() const {
-  const fs::path directory = get_database_path().parent_path();
-  std::vector<fs::path> paths;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-    if (entry->path().filename().string().starts_with("tmp")) paths.push_back(entry->path());
-  }
-  if (!error || error == std::errc::no_such_file_or_directory) return paths;
-  return make_error(ErrorCode::kIoError, "cannot list {}: {}", directory.string(), error.message());
+  auto paths = list_directory(get_database_path().parent_path());
+  RETURN_IF_ERROR(paths);
+  std::erase_if(*paths,
+                [](const fs::path& path) { return !path.filename().string().starts_with("tmp"); });
+  return paths;
 }
 
 Result<> MemberDirectory::remove_received_databases() const {

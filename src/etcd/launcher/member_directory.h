@@ -29,7 +29,8 @@ class MemberDirectory {
 
   // `token` is MemberReport::bootstrap_token.
   Result<> authorize_bootstrap(uint64_t token = 0) const;
-  // Keeps the whole log through --force-new-cluster, and sets LogHead::is_truncated.
+  // Keeps the whole log through --force-new-cluster, deactivates every alarm, and sets
+  // LogHead::is_truncated.
   Result<> commit_all_entries() const;
   // Moves etcd's data aside, in place of any that was moved aside earlier.
   Result<> discard_data() const;
@@ -44,6 +45,7 @@ class MemberDirectory {
   std::filesystem::path get_member_path() const { return get_etcd_path() / "member"; }
   std::filesystem::path get_authorization_path() const { return root_ / "bootstrap-authorized"; }
   Result<WriteAheadLogSummary> verify_files() const;
+  Result<std::set<EtcdAlarm>> list_database_alarms() const;
 
   std::filesystem::path root_;
 };

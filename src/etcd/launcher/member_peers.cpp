@@ -27,7 +27,8 @@ Json parse_probe(const Result<HttpsResponse>& response) {
   return body.is_structured() ? std::move(body) : Json();
 }
 
-MemberReport parse_report(Result<HttpsResponse> response, const std::string& name) {
+MemberReport parse_report(Result<HttpsResponse> response, const EtcdMember& peer) {
+  const std::string& name = peer.name;
   const Json answer = parse_probe(response);
   try {
     if (answer.is_array()) {
@@ -38,6 +39,13 @@ MemberReport parse_report(Result<HttpsResponse> response, const std::string& nam
                           has_had_majority ? MemberState::kRunning : MemberState::kBootstrapping};
       const std::string& digits = response->headers["x-etcd-cluster-id"];
       std::from_chars(digits.data(), digits.data() + digits.size(), report.cluster_identifier, 16);
+      const Json url = make_member_url(peer.peer_address);
+      report.has_stale_peer_address =
+          std::any_of(answer.begin(), answer.end(), [&](const Json& member) {
+            const Json& urls = member.at("peerURLs");
+            return member.value("name", "") == name &&
+                   std::count(urls.begin(), urls.end(), url) == 0;
+          });
       return report;
     }
     // During an upgrade, a launcher of the previous release omits the later fields.
@@ -93,7 +101,7 @@ std::vector<MemberReport> MemberPeers::fetch_reports() {
   std::vector<MemberReport> reports;
   reports.reserve(peers_.size());
   for (Peer& peer : peers_) {
-    reports.push_back(parse_report(send_probe(peer, "/members"), peer.member.name));
+    reports.push_back(parse_report(send_probe(peer, "/members"), peer.member));
   }
   return reports;
 }

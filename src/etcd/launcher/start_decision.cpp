@@ -34,6 +34,7 @@ StartDecision decide_bootstrap(const MemberReport& self, const std::vector<Membe
 StartDecision decide_unproven_restart(const MemberReport& self,
                                       const std::vector<MemberReport>& peers) {
   size_t running_count = 0;
+  size_t stale_address_count = 0;
   size_t same_cluster_count = 1;
   const MemberReport* foreign_peer = nullptr;
   for (const MemberReport& peer : peers) {
@@ -53,6 +54,7 @@ StartDecision decide_unproven_restart(const MemberReport& self,
       return {StartAction::kWait, peer.name + " starts first, since its log is at least as recent"};
     }
     if (peer.state >= MemberState::kProven) ++running_count;
+    if (peer.has_stale_peer_address) ++stale_address_count;
   }
   if (foreign_peer != nullptr && 2 * same_cluster_count <= peers.size() + 1) {
     return {StartAction::kWait,
@@ -61,6 +63,13 @@ StartDecision decide_unproven_restart(const MemberReport& self,
                         foreign_peer->name)};
   }
   if (2 * running_count > peers.size() + 1) {
+    // Two members communicate as long as one has the other's address.
+    if (stale_address_count == running_count) {
+      return {StartAction::kWait,
+              "the running members have only each other's previous peer addresses: if they elect "
+              "no leader, stop all members, start the one that logged the highest term and index "
+              "once with --sole-survivor, and then the others with empty data directories"};
+    }
     return {StartAction::kWait, "the running members can elect a leader without this disk"};
   }
   return {StartAction::kRestart, "no waiting member has a more recent log"};

@@ -55,6 +55,8 @@ struct MemberReport {
   uint64_t bootstrap_token = 0;
   // False while the file system is read-only or full. The state is then kEmpty.
   bool is_writable = true;
+  // For a running etcd: its membership lists it without its configured peer address.
+  bool has_stale_peer_address = false;
 };
 
 enum class StartAction { kWait, kBootstrap, kRestart };
