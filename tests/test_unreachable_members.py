@@ -5,7 +5,6 @@ import time
 import nbd
 
 from harness import SECTOR, connect_uri
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 
@@ -13,7 +12,6 @@ from partitions import get_hosts, start_partitionable_cluster
 OBSERVATION_SECONDS = 10
 
 
-@known_bug("a client that reaches neither member causes no report", is_intermittent=True)
 @in_private_namespaces
 def test_volume_is_not_healthy_while_its_client_reaches_neither_member(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
@@ -28,5 +26,7 @@ def test_volume_is_not_healthy_while_its_client_reaches_neither_member(create_cl
                 handle.poll(100)
             assert not handle.aio_command_completed(cookie)
             volume = cluster.get_volume("disk")
-    with check_known_bug():
-        assert volume["state"] != "healthy"
+        while not handle.aio_command_completed(cookie):
+            handle.poll(100)
+        cluster.wait_until_healthy()
+    assert volume["state"] != "healthy"

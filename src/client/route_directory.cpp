@@ -98,6 +98,12 @@ void RouteDirectory::report_contested_volume(VolumeId volume) {
   connection_->send_to_leader(FrameType::kRouteRequest, request);
 }
 
+void RouteDirectory::report_stalled_volume(VolumeId volume) {
+  if (!has_session()) return;
+  stalled_volumes_.insert(volume);
+  send_timer_->start(Duration::zero());
+}
+
 void RouteDirectory::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_client_controller_connected",
              "1 while a controller leads and is reachable.", has_session());
@@ -253,6 +259,10 @@ void RouteDirectory::send_requests() {
       request.add_unsubscribed_volumes(to_integer(volume));
     }
   }
+  for (size_t count = 0; count < kMaxRouteRequestEntries && !stalled_volumes_.empty(); ++count) {
+    request.add_stalled_volumes(
+        to_integer(stalled_volumes_.extract(stalled_volumes_.begin()).value()));
+  }
   if (!listings_.empty() && !is_page_requested_) {
     const std::vector<std::string>& names = listings_.front().names;
     request.set_list_names_after(names.empty() ? std::string() : names.back());
@@ -266,7 +276,7 @@ void RouteDirectory::send_requests() {
   request.clear_list_names_after();
   if (request.volumes_size() + request.unsubscribed_volumes_size() > 0)
     connection_->send_to_standbys(FrameType::kRouteRequest, request);
-  if (!unsent_names_.empty() || !changed_subscriptions_.empty()) {
+  if (!unsent_names_.empty() || !changed_subscriptions_.empty() || !stalled_volumes_.empty()) {
     send_timer_->start(Duration::zero());
   }
 }

@@ -29,6 +29,7 @@ class RouteDirectory final : public RouteSource {
   void subscribe(VolumeId volume) override;
   void unsubscribe(VolumeId volume) override;
   void report_contested_volume(VolumeId volume) override;
+  void report_stalled_volume(VolumeId volume) override;
   void collect_metrics(MetricList& metrics) const override;
 
  private:
@@ -78,6 +79,7 @@ class RouteDirectory final : public RouteSource {
   // What the next message contains.
   std::set<std::string> unsent_names_;
   absl::btree_set<VolumeId> changed_subscriptions_;
+  absl::btree_set<VolumeId> stalled_volumes_;
 
   bool is_page_requested_ = false;
   // The listing that requested the outstanding page has timed out.

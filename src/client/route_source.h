@@ -38,6 +38,8 @@ class RouteSource {
   virtual void unsubscribe(VolumeId volume) = 0;
   // Has the leader repeat the route to all subscribers, which then check their connections.
   virtual void report_contested_volume(VolumeId volume) = 0;
+  // Has the leader show the volume as unavailable for the next seconds.
+  virtual void report_stalled_volume(VolumeId volume) = 0;
 
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };

@@ -164,6 +164,12 @@ class SharedRoutes::Proxy final : public RouteSource {
     });
   }
 
+  void report_stalled_volume(VolumeId volume) override {
+    post_call([volume](Multiplexer& multiplexer, Subscriber&) {
+      multiplexer.get_directory().report_stalled_volume(volume);
+    });
+  }
+
   // SharedRoutes::collect_metrics has them.
   void collect_metrics(MetricList& /*metrics*/) const override {}
 

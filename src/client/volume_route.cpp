@@ -10,9 +10,14 @@ namespace {
 // Routes are pushed, so a refresh is only a fallback. It must stay cheap for the controller when
 // 100,000 volumes are refused at once.
 constexpr Duration kRefreshInterval = 4s;
+constexpr Duration kStallReportInterval = 1s;
 
 bool is_usable(const ServerLink* link) {
   return link != nullptr && link->is_ready() && !link->is_unreachable();
+}
+
+bool is_blocked(const ServerLink* link) {
+  return !is_usable(link) || link->get_health() == Health::kBlocked;
 }
 
 }  // namespace
@@ -52,6 +57,8 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
 void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
                                    uint64_t attach_generation, uint64_t connection_number) {
   const MonotonicTime now = context_.runtime.get_time();
+  // An operator's command has no generation, and its host need not reach the servers.
+  if (request_age >= kMaxDetectionTime && attach_generation != 0) report_unreachable_members(now);
   ClientRequest request{.volume = volume_,
                         .epoch = epoch_,
                         .attach_generation = attach_generation,
@@ -100,6 +107,12 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
   request.length_bytes = is_complaint ? static_cast<uint64_t>(age / 1ms) : 0;
   request.flags = encode_health(is_complaint ? health : Health::kHealthy);
   buddy_->send_request(request, {}, user_);
+}
+
+void VolumeRoute::report_unreachable_members(MonotonicTime now) {
+  if (now < next_stall_report_time_ || !is_blocked(primary_) || !is_blocked(buddy_)) return;
+  next_stall_report_time_ = now + kStallReportInterval;
+  context_.directory->report_stalled_volume(volume_);
 }
 
 void VolumeRoute::refresh(MonotonicTime now) {

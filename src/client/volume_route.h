@@ -35,6 +35,8 @@ class VolumeRoute {
   void refresh(MonotonicTime now);
 
  private:
+  // For an overdue request. Tells the leader if both links are blocked, since no member can.
+  void report_unreachable_members(MonotonicTime now);
   void release_links();
   ServerLink* acquire_link(DiskId disk);
 
@@ -48,6 +50,7 @@ class VolumeRoute {
   bool is_cut_reported_ = false;
   MonotonicTime next_handover_time_{};
   MonotonicTime next_backlog_report_time_{};
+  MonotonicTime next_stall_report_time_{};
   MonotonicTime next_refresh_time_{};
 };
 

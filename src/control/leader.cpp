@@ -71,6 +71,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
 
 void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
   routes_.handle_request(connection, request);
+  volume_statistics_.record_client_stalls(request, context_.runtime.get_time());
 }
 
 void Leader::handle_admin_request(ConnectionId connection, proto::AdminRequest request) {

@@ -130,6 +130,10 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
             "a working link between the members, or from one of them to another server",
             /*is_recovery_blocked=*/true};
   }
+  if (stall == Stall::kUnreachablePair) {
+    return {proto::VOLUME_UNAVAILABLE, "a client reaches neither member",
+            "that client's link to a member", /*is_recovery_blocked=*/true};
+  }
   if (stall == Stall::kClientPath) {
     return {proto::VOLUME_UNAVAILABLE, "a client gets no answer from the primary",
             "that client's link to the primary, or a buddy that can take over",

@@ -75,11 +75,24 @@ void VolumeStatistics::record_stalls(const Disk& sender, const proto::ServerMess
         !volume->is_member(sender.id)) {
       continue;
     }
-    StallReports& reports = stalls_[volume->id];
-    if (reports.epoch != volume->epoch) reports = {.epoch = volume->epoch};
-    last_stall_expiry_ = now + kStallReportLifetime;
-    (report.is_stalled() ? reports.pair_expiry : reports.client_path_expiry) = last_stall_expiry_;
+    extend_stall(
+        *volume,
+        report.is_stalled() ? &StallReports::pair_expiry : &StallReports::client_path_expiry, now);
   }
+}
+
+void VolumeStatistics::record_client_stalls(const proto::RouteRequest& request, MonotonicTime now) {
+  for (const uint64_t id : request.stalled_volumes()) {
+    if (const Volume* volume = state_.volumes.find(VolumeId{id}))
+      extend_stall(*volume, &StallReports::unreachable_pair_expiry, now);
+  }
+}
+
+void VolumeStatistics::extend_stall(const Volume& volume, MonotonicTime StallReports::*expiry,
+                                    MonotonicTime now) {
+  StallReports& reports = stalls_[volume.id];
+  if (reports.epoch != volume.epoch) reports = {.epoch = volume.epoch};
+  reports.*expiry = last_stall_expiry_ = now + kStallReportLifetime;
 }
 
 Stall VolumeStatistics::get_stall(const Volume& volume, MonotonicTime now) const {
@@ -87,6 +100,7 @@ Stall VolumeStatistics::get_stall(const Volume& volume, MonotonicTime now) const
   const auto entry = stalls_.find(volume.id);
   if (entry == stalls_.end() || entry->second.epoch != volume.epoch) return Stall::kNone;
   if (now < entry->second.pair_expiry) return Stall::kPair;
+  if (now < entry->second.unreachable_pair_expiry) return Stall::kUnreachablePair;
   return now < entry->second.client_path_expiry ? Stall::kClientPath : Stall::kNone;
 }
 

@@ -8,8 +8,8 @@
 
 namespace buddy {
 
-// What a member has reported about its volume's service.
-enum class Stall : uint8_t { kNone, kClientPath, kPair };
+// What a member or a client has reported about a volume's service.
+enum class Stall : uint8_t { kNone, kClientPath, kUnreachablePair, kPair };
 
 // Each volume's used bytes, traffic and stalls, from the servers' reports of one term. An idle
 // volume costs no traffic report.
@@ -22,12 +22,13 @@ class VolumeStatistics {
   void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
   void record_copy_size(DiskId disk, const proto::CopyReport& report);
   void record_stalls(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
+  void record_client_stalls(const proto::RouteRequest& request, MonotonicTime now);
   void erase_volume(VolumeId volume) {
     entries_.erase(volume);
     stalls_.erase(volume);
   }
 
-  // The worst stall of the current configuration that a member still reports.
+  // The worst stall of the current configuration that is still reported.
   Stall get_stall(const Volume& volume, MonotonicTime now) const;
 
   // Sets used_bytes and traffic, as far as they are known.
@@ -66,8 +67,10 @@ class VolumeStatistics {
     Epoch epoch{};
     MonotonicTime pair_expiry = MonotonicTime::min();
     MonotonicTime client_path_expiry = MonotonicTime::min();
+    MonotonicTime unreachable_pair_expiry = MonotonicTime::min();
   };
 
+  void extend_stall(const Volume& volume, MonotonicTime StallReports::*expiry, MonotonicTime now);
   // The length of the disk's latest window, or 0 if that is too old.
   double get_window_seconds(uint32_t disk_index, MonotonicTime now) const;
   // The same, or 0 if the entry is not from that window.
