@@ -147,7 +147,6 @@ def test_remaining_bytes_of_a_clone_are_those_of_its_snapshot(create_cluster):
         assert remaining_bytes <= 4 * MIB
 
 
-@known_bug("the first `volume show` reports a silent holder as connected", is_intermittent=True)
 def test_first_query_shows_that_a_silent_holder_does_not_answer(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk")
@@ -158,8 +157,7 @@ def test_first_query_shows_that_a_silent_holder_does_not_answer(create_cluster):
     # Any query would make the primary probe the holder, so this cannot poll.
     time.sleep(6)
     holder = cluster.get_volume("disk")["holder"]
-    with check_known_bug():
-        assert holder is None or "does not answer" in holder
+    assert holder is None or "does not answer" in holder
 
 
 def get_holder(create_cluster):

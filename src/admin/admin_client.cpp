@@ -7,6 +7,7 @@
 #include "config/client_config.h"
 #include "rpc/admin_ticket.h"
 #include "rpc/client_key_set.h"
+#include "rpc/client_messages.h"
 
 namespace buddy {
 namespace {
@@ -133,9 +134,9 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
   return replies;
 }
 
-Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name,
-                                                         const AttachmentCommand& command,
-                                                         Duration timeout) {
+Result<AttachmentStatus> AdminClient::send_attachment_command(const std::string& name,
+                                                              const AttachmentCommand& command,
+                                                              Duration timeout) {
   client_options_.io_timeout = limit_timeout(timeout);
   const std::unique_ptr<Client> client = create_client(*loop_, client_options_);
   std::optional<Result<AttachmentStatus>> status;
@@ -145,6 +146,24 @@ Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name
   });
   while (!status) pause(kPollInterval);
   return std::move(*status);
+}
+
+Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name,
+                                                         const AttachmentCommand& command,
+                                                         Duration timeout) {
+  if (command.kind != AttachmentCommand::Kind::kInspect)
+    return send_attachment_command(name, command, timeout);
+  const MonotonicTime deadline = loop_->get_time() + 2 * kClientPresenceTimeout;
+  Result<AttachmentStatus> status = send_attachment_command(name, {}, timeout);
+  for (Duration delay = kDetachPollInterval; status && status->is_holder_unconfirmed;
+       delay += kDetachPollInterval) {
+    if (loop_->get_time() >= deadline)
+      return make_error(ErrorCode::kTimeout, "volume '{}': the probe of its holder has no result",
+                        name);
+    pause(delay);
+    status = send_attachment_command(name, {}, timeout);
+  }
+  return status;
 }
 
 Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
@@ -182,15 +201,15 @@ Result<proto::AdminReply> AdminClient::call_with_forced_reservation(proto::Admin
   // Leaves time for the deletion itself.
   const Duration timeout = limit_timeout(3 * kForcedDeletionTimeout) / 3;
   const MonotonicTime deadline = loop_->get_time() + std::min(kDetachTimeout, timeout);
-  Result<AttachmentStatus> status = control_attachment(volume.name(), {}, timeout);
+  Result<AttachmentStatus> status = send_attachment_command(volume.name(), {}, timeout);
   // A client that has just ended must be able to open the next volume of this name.
   while (status && !describe_holder(*status).empty() && loop_->get_time() < deadline) {
     pause(kDetachPollInterval);
-    status = control_attachment(volume.name(), {}, timeout);
+    status = send_attachment_command(volume.name(), {}, timeout);
   }
   if (!status || status->volume != VolumeId{volume.id()}) return refuse();
-  status = control_attachment(volume.name(), {AttachmentCommand::Kind::kReserveForForcedDeletion},
-                              timeout);
+  status = send_attachment_command(volume.name(),
+                                   {AttachmentCommand::Kind::kReserveForForcedDeletion}, timeout);
   if (!status || status->volume != VolumeId{volume.id()}) return refuse();
   fields.mutable_reservation()->set_number(status->reservation);
   fields.set_client_keys(status->client_keys);
@@ -267,7 +286,7 @@ Result<AttachmentStatus> AdminClient::reserve_volume(const proto::VolumeDescript
       loop_->get_time() + limit_timeout(kDetachTimeout + kEpochChangeTimeout);
   const Duration timeout = is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout;
   while (loop_->get_time() < epoch_deadline) {
-    auto status = control_attachment(name, {}, timeout);
+    auto status = send_attachment_command(name, {}, timeout);
     if (!status) return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
     RETURN_IF_ERROR(check_status(*status));
     const bool is_attached =
@@ -276,8 +295,8 @@ Result<AttachmentStatus> AdminClient::reserve_volume(const proto::VolumeDescript
       return tl::unexpected(make_attached_error(name, *status, is_rollback));
     }
     if (!is_attached && (is_forced || !status->may_omit_clients)) {
-      status =
-          control_attachment(name, {is_forced ? Kind::kReserveByForce : Kind::kReserve}, timeout);
+      status = send_attachment_command(name, {is_forced ? Kind::kReserveByForce : Kind::kReserve},
+                                       timeout);
       if (status) {
         RETURN_IF_ERROR(check_status(*status));
         generation = status->generation;

@@ -37,6 +37,7 @@ class AdminClient {
                                                       Duration timeout);
 
   // Asks the volume's primary. Fails with kTimeout if none answers within `timeout`.
+  // An inspection also awaits the primary's probe of a silent holder, for kClientPresenceTimeout.
   Result<AttachmentStatus> control_attachment(const std::string& name,
                                               const AttachmentCommand& command,
                                               Duration timeout = kDefaultLeaderTimeout);
@@ -52,6 +53,9 @@ class AdminClient {
   Result<proto::AdminReply> roll_back_volume(const std::string& path, bool is_forced);
 
  private:
+  Result<AttachmentStatus> send_attachment_command(const std::string& name,
+                                                   const AttachmentCommand& command,
+                                                   Duration timeout);
   // Completes and sends `deletion`. Fails with kFenced if the volume cannot be reserved, or the
   // reservation has ended.
   Result<proto::AdminReply> call_with_forced_reservation(proto::AdminRequest& deletion);

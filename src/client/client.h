@@ -92,6 +92,7 @@ struct AttachmentCommand {
 struct AttachmentStatus {
   std::optional<std::string> holder;
   bool is_holder_connected = false;
+  bool is_holder_unconfirmed = false;  // See AttachmentReport.
   std::vector<std::string> standbys;
   // The other clients that have the volume open.
   std::vector<std::string> readers;

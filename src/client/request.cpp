@@ -61,6 +61,7 @@ void pass_result(VolumeRequest& request,
     return callback(make_error(ErrorCode::kProtocolViolation, "malformed attachment report"));
   }
   AttachmentStatus status{.is_holder_connected = report.is_holder_connected != 0,
+                          .is_holder_unconfirmed = report.is_holder_unconfirmed != 0,
                           .may_omit_clients = report.may_omit_clients != 0,
                           .handover_timeout = std::chrono::seconds(report.handover_seconds),
                           .has_active_client = report.has_active_client != 0,

@@ -213,7 +213,9 @@ struct AttachmentReport {
   uint16_t has_standbys = 0;       // No client has attached since the last permit.
   uint16_t may_omit_clients = 0;   // They are still announcing themselves in a new epoch.
   uint64_t handover_seconds = 0;   // What remains of the permit.
-  uint64_t has_active_client = 0;  // A forced kReserve would fail.
+  uint32_t has_active_client = 0;  // A forced kReserve would fail.
+  // With is_holder_connected: the holder has been silent, and its probe is not overdue yet.
+  uint32_t is_holder_unconfirmed = 0;
   VolumeId volume{};
   // See Attachment.
   uint64_t generation = 0;

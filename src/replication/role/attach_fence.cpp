@@ -264,6 +264,8 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   if (attachment.client != ClientId{}) {
     report.has_holder = 1;
     report.is_holder_connected = may_be_connected(attachment.client) ? 1 : 0;
+    report.is_holder_unconfirmed =
+        clients_.probe_client(attachment.client) == ClientPresence::kUnconfirmed ? 1 : 0;
   }
   std::string lines;
   for (const ClientId client : list_clients()) lines += clients_.describe_client(client) + '\n';
