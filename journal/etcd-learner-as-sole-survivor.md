@@ -14,5 +14,8 @@ had received its own addition. It reproduced on a log whose metadata was edited 
 rejected the promotion of an unknown member. The launcher now appends an addition before the promotion. Its peer URL is a
 placeholder, because such a log can still list the previous identity with the real one. The launcher's child replaces it.
 
-**Tests.** `test_learner_can_become_the_sole_survivor` and
+**A third case.** The model that fixed the second got the same panic on the disk of a member that had been
+removed. etcd never adds a removed identifier again, so the launcher refuses a log with that entry, and names the backup.
+
+**Tests.** `test_learner_can_become_the_sole_survivor`, `test_removed_member_is_refused_as_the_sole_survivor` and
 `test_sole_survivor_starts_from_a_log_without_its_own_addition`.

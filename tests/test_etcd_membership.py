@@ -170,6 +170,21 @@ def test_sole_survivor_starts_from_a_log_without_its_own_addition(create_cluster
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 
+def test_removed_member_is_refused_as_the_sole_survivor(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.run("status", "--wait", "120s")
+    identifier = get_member_status(cluster, "etcd-3")["header"]["member_id"]
+    cluster.destroy("etcd-2")  # The removal now commits only once etcd-3 has stored it.
+    with connect_member(cluster, "etcd-1") as connection:
+        wait_until(lambda: try_call(connection, "cluster/member/remove", ID=identifier) or
+                   "etcd-3" not in list_voters(cluster, "etcd-1"), "etcd-3 is removed")
+    wait_until(lambda: not cluster.get_processes()["etcd-3"]["pid"], "etcd-3 has exited")
+    cluster.destroy("etcd-1")
+    result = cluster.run("etcd", "--sole-survivor", "--config",
+                         cluster.directory / "config/etcd/etcd-3.toml", check=False)
+    assert "removes this member" in result.stderr
+
+
 def test_waiting_member_names_the_procedure_after_every_address_has_changed(create_cluster):
     cluster = create_cluster("--servers", 2)
     processes = cluster.get_processes()

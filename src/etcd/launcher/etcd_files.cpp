@@ -135,6 +135,8 @@ class WriteAheadLogReader {
 
   // Includes those of overwritten entries and those that are no longer active.
   const std::set<EtcdAlarm>& get_alarms() const { return alarms_; }
+  // Of the entry that removes this member from the cluster.
+  std::optional<uint64_t> get_removal_index() const { return removal_index_; }
 
   // Returns the next frames: Raft entries with `requests` and with this member's addition and
   // promotion, and a hard state that commits them.
@@ -203,8 +205,17 @@ class WriteAheadLogReader {
       const std::string_view request = message.strings[4];
       append_finder_.add_entry(position_.index, fields[1] == kRequestEntry ? request : "");
       if (fields[1] == kRequestEntry) collect_alarm(request);
+      if (removal_index_ >= position_.index) removal_index_.reset();  // The entry is overwritten.
+      if (fields[1] == kMembershipEntry && !removal_index_ && is_own_removal(request)) {
+        removal_index_ = position_.index;
+      }
     }
     return true;
+  }
+
+  bool is_own_removal(std::string_view encoded_change) const {
+    const EtcdMessage change(std::as_bytes(std::span(encoded_change)));
+    return change.integers[2] == /*RemoveNode*/ 1 && change.integers[3] == member_identifier_;
   }
 
   void collect_alarm(std::string_view request) {
@@ -233,6 +244,7 @@ class WriteAheadLogReader {
   RaftPosition position_;
   std::set<RaftPosition> snapshots_;
   std::set<EtcdAlarm> alarms_;
+  std::optional<uint64_t> removal_index_;
 };
 
 std::set<fs::path> list_segments(const fs::path& directory) {
@@ -274,6 +286,12 @@ Result<> commit_write_ahead_log(const fs::path& directory, const KeyValue& marke
   const std::set<fs::path> segments = list_segments(directory);
   WriteAheadLogReader reader;
   RETURN_IF_ERROR(read_segments(segments, reader));
+  if (const std::optional<uint64_t> removal_index = reader.get_removal_index()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "Raft entry {} in {} removes this member, so it cannot be the sole survivor: "
+                      "use another member's disk, or restore a backup",
+                      *removal_index, directory.string());
+  }
   std::set<EtcdAlarm> alarms = reader.get_alarms();
   alarms.insert(database_alarms.begin(), database_alarms.end());
   std::vector<std::string> requests;

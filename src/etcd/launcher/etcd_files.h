@@ -32,6 +32,8 @@ Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path
 //
 // etcd would reject `marker` during an alarm, so earlier entries deactivate `database_alarms` and
 // every alarm that the log names.
+//
+// Fails without a change if the log removes this member, because etcd never adds it again.
 Result<> commit_write_ahead_log(const std::filesystem::path& directory, const KeyValue& marker,
                                 const std::set<EtcdAlarm>& database_alarms);
 
