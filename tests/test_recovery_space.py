@@ -5,7 +5,6 @@ import subprocess
 import time
 
 from harness import BUDDY, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
 # Each server can store 83 MiB, and reserve 75 MiB.
@@ -50,8 +49,6 @@ def test_fill_after_a_lost_temporary_buddy_fills_no_disk(create_cluster):
     assert not full_servers
 
 
-@known_bug("a reservation is admitted on the space that a temporary buddy uses",
-           is_intermittent=True)
 def test_volume_created_during_an_outage_can_be_written_whole(create_cluster):
     cluster = create_cluster("--servers", 4, *CLUSTER_OPTIONS)
     create_written_volume(cluster, "disk", 72, "server-1", "server-2")
@@ -63,8 +60,7 @@ def test_volume_created_during_an_outage_can_be_written_whole(create_cluster):
              if cluster.run("volume", "create", name, "--size", "12M", check=False).returncode == 0]
     for name in names:
         outcome, _ = TimedExport(cluster, name, TIMEOUT_SECONDS).fill_range(0, 12 * MIB, b"c")
-        with check_known_bug():
-            assert outcome == "ok"
+        assert outcome == "ok"
 
 
 def test_replay_of_grown_snapshots_fills_no_disk(create_cluster):
@@ -82,7 +78,6 @@ def test_replay_of_grown_snapshots_fills_no_disk(create_cluster):
     assert not full_servers
 
 
-@known_bug("a rollback starts although no temporary buddy has space for it")
 def test_rollback_without_spare_space_finishes_or_is_refused(create_cluster):
     cluster = create_cluster("--servers", 4, *CLUSTER_OPTIONS)
     create_written_volume(cluster, "disk", 32, "server-1", "server-2")
@@ -94,7 +89,6 @@ def test_rollback_without_spare_space_finishes_or_is_refused(create_cluster):
     with contextlib.suppress(subprocess.TimeoutExpired):
         result = subprocess.run([BUDDY, "volume", "rollback", "disk@first", "--config",
                                  cluster.config], timeout=TIMEOUT_SECONDS)
-    with check_known_bug():
-        assert result is not None
+    assert result is not None
     expected_byte = b"a" if result.returncode == 0 else b"b"
     assert cluster.read_volume("disk", 32 * MIB) == expected_byte * 32 * MIB

@@ -288,7 +288,8 @@ class ShowCommand : public VolumeCommand {
     RETURN_IF_ERROR(reply);
     const proto::VolumeDescription& volume = reply->volume();
     std::optional<AttachmentStatus> attachment;
-    if (volume.state() != proto::VOLUME_UNAVAILABLE) {
+    // A rollback holds the attachment itself, under an identifier that names no client.
+    if (volume.state() != proto::VOLUME_UNAVAILABLE && volume.rollback_snapshot().empty()) {
       if (auto status = get_client().control_attachment(name_, {}, kInspectionTimeout)) {
         attachment = std::move(*status);
       }

@@ -1,12 +1,11 @@
 #include "server/spare_space_monitor.h"
 
 #include "common/log.h"
+#include "rpc/space_limits.h"
 
 namespace buddy {
 namespace {
 
-// The rest is for the writes in flight when the spare space ends, and for the lag of the estimates.
-constexpr uint64_t kMaxClaimedPercent = 98;
 constexpr uint64_t kNearlyFullPercent = 95;
 
 }  // namespace
@@ -42,6 +41,7 @@ size_t SpareSpaceMonitor::examine_changed_copies() {
   for (const VolumeId volume : changed_volumes_) {
     Entry& entry = entries_.at(volume);
     total_ -= entry.claim;
+    unreserved_bytes_ -= entry.unreserved_bytes;
     const CopyState* copy = store_.find_copy(volume);
     if (copy == nullptr || !copy->exists) {
       entries_.erase(volume);
@@ -51,6 +51,10 @@ size_t SpareSpaceMonitor::examine_changed_copies() {
     const VolumeView& view = replica == replicas.end() ? missing_view : replica->second.get_view();
     entry = {compute_space_claim(*copy, view, store_.get_disk_id())};
     total_ += entry.claim;
+    // A copy without a view may have a reservation, or be deleted.
+    if (std::ranges::count(view.unreserved, store_.get_disk_id()) > 0)
+      entry.unreserved_bytes = entry.claim.used_bytes;
+    unreserved_bytes_ += entry.unreserved_bytes;
   }
   const size_t count = changed_volumes_.size();
   changed_volumes_.clear();

@@ -19,6 +19,7 @@ class SpareSpaceMonitor {
       : store_(store), replicas_(replicas), on_changed_(std::move(on_changed)) {}
 
   SpaceShortage get_shortage() const { return shortage_; }
+  uint64_t get_unreserved_bytes() const { return unreserved_bytes_; }
 
   // Examines the copies with a recorded change, and kScannedCopiesPerUpdate others in turn, which
   // finds the effects of fills and merges. Call it periodically. Returns the number examined.
@@ -32,6 +33,7 @@ class SpareSpaceMonitor {
   struct Entry {
     SpaceClaim claim;
     bool is_changed = false;
+    uint64_t unreserved_bytes = 0;
   };
 
   size_t examine_changed_copies();
@@ -42,7 +44,8 @@ class SpareSpaceMonitor {
   std::function<void()> on_changed_;
   const uint64_t capacity_bytes_ = store_.get_space_usage().capacity_bytes;
   std::unordered_map<VolumeId, Entry> entries_;
-  SpaceClaim total_;  // Of entries_.
+  SpaceClaim total_;               // Of entries_.
+  uint64_t unreserved_bytes_ = 0;  // Of entries_.
   std::vector<VolumeId> changed_volumes_;
   std::vector<VolumeId> unscanned_volumes_;
   SpaceShortage shortage_ = SpaceShortage::kNone;

@@ -82,6 +82,17 @@ void set_reply_error(proto::AdminReply& reply, const Error& error) {
   reply.set_error_message(error.message);
 }
 
+bool is_rollback_blocked_by_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                  const Volume& volume) {
+  const proto::Lineage& lineage = volume.get_lineage();
+  if (!lineage.has_rollback() || lineage.rollback().needs_space()) return false;
+  return std::ranges::any_of(volume.copies, [&](const Copy& copy) {
+    const DiskStatus& status = monitor.get_status(*state.disks.find(copy.disk));
+    return volume.is_member(copy.disk) && (status.condition == proto::CONDITION_FULL_DISK ||
+                                           (!copy.is_reserved && status.lacks_spare_space));
+  });
+}
+
 }  // namespace
 
 void send_admin_result(ConnectionTable& connections, ConnectionId connection, uint64_t request_id,
@@ -169,6 +180,13 @@ VolumeHealth QueryService::get_health(const Volume& volume) const {
   if (health.state == proto::VOLUME_UNAVAILABLE && leader_ != nullptr &&
       leader_->context.grants.lacks_candidate(volume.id)) {
     return assess_volume(state_, presence_, volume, true, stall);
+  }
+  if (health.state != proto::VOLUME_UNAVAILABLE && health.state != proto::VOLUME_UNKNOWN &&
+      is_rollback_blocked_by_space(state_, monitor_, volume)) {
+    return {proto::VOLUME_UNAVAILABLE, "its rollback waits, because a member has no space for it",
+            "free space on both members, the return of an absent member, or a server with spare "
+            "space",
+            /*is_recovery_blocked=*/true};
   }
   const Volume* parent = volume.get_lineage().has_parent() ? find_parent(state_, volume) : nullptr;
   return parent != nullptr ? include_parent_health(health, get_health(*parent)) : health;

@@ -155,6 +155,13 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
                         "its target, or add servers",
                         volume_name)};
   }
+  if (code == ErrorCode::kFailedPrecondition) {
+    return {ErrorCode::kNoSpace,
+            fmt::format("volume '{}' is unchanged, because a member's disk is full, or a temporary "
+                        "buddy has no space for the blocks that the rollback would rewrite; free "
+                        "space, add servers, or wait for the absent member (see `buddy status`)",
+                        volume_name)};
+  }
   if (code == ErrorCode::kDamaged) {
     return {code, fmt::format("volume '{}' is unchanged, because blocks of the snapshot are "
                               "corrupt or unreadable on every copy",
@@ -303,7 +310,7 @@ Result<> LineageService::start_rollback(const Volume& volume, const proto::RollB
   lineage.mutable_rollback()->set_reservation(request.reservation().number());
   lineage.mutable_rollback()->set_request_id(entry.request().id());
   lineage.mutable_rollback()->set_sequence(snapshot->sequence());
-  lineage.mutable_rollback()->set_needs_space(has_snapshot_after_rollback_target(lineage));
+  lineage.mutable_rollback()->set_needs_space(true);
   log_event(LogLevel::kInfo, "rollback_requested", "volume={} snapshot={}", volume.name, name);
   queue_reservation_decision(volume, std::move(lineage), std::move(entry));
   return {};
@@ -424,14 +431,46 @@ void LineageService::decide_rollback_space(const Volume& volume,
   const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
   lineage.set_snapshot_bytes(std::max(lineage.snapshot_bytes(), previous_bytes));
   const uint64_t growth_bytes = lineage.snapshot_bytes() - previous_bytes;
-  if (growth_bytes == 0 || try_reserve_space(volume, growth_bytes))
+  std::erase_if(admitted_rollback_bytes_, [&](const auto& entry) {
+    const Volume* other = context_.state.volumes.find(entry.first);
+    return other == nullptr || other == &volume || !other->get_lineage().has_rollback();
+  });
+  const bool can_store = can_store_rollback(volume, report.rollback_bytes());
+  if (can_store && (growth_bytes == 0 || try_reserve_space(volume, growth_bytes))) {
+    admitted_rollback_bytes_[volume.id] = report.rollback_bytes();
     return queue_lineage(context_, volume, std::move(lineage));
-  log_event(LogLevel::kWarning, "rollback_refused", "volume={} growth_bytes={}", volume.name,
-            growth_bytes);
+  }
+  log_event(LogLevel::kWarning, "rollback_refused", "volume={} growth_bytes={} rollback_bytes={}",
+            volume.name, growth_bytes, report.rollback_bytes());
   lineage = volume.get_lineage();
   lineage.clear_rollback();
-  queue_lineage(context_, volume, std::move(lineage),
-                make_failure_entry(report.measured_rollback_id(), ErrorCode::kOutOfRange));
+  queue_lineage(
+      context_, volume, std::move(lineage),
+      make_failure_entry(report.measured_rollback_id(),
+                         can_store ? ErrorCode::kOutOfRange : ErrorCode::kFailedPrecondition));
+}
+
+bool LineageService::can_store_rollback(const Volume& volume, uint64_t rollback_bytes) {
+  if (rollback_bytes == 0) return true;
+  const auto has_space = [&](const Disk& disk) {
+    const DiskStatus& status = context_.monitor.get_status(disk);
+    if (status.condition == proto::CONDITION_FULL_DISK) return false;
+    if (const Copy* copy = volume.find_copy(disk.id); copy != nullptr && copy->is_reserved)
+      return true;
+    uint64_t needed_bytes = rollback_bytes;
+    for (const auto& [id, bytes] : admitted_rollback_bytes_) {
+      if (context_.state.volumes.find(id)->is_member(disk.id)) needed_bytes += bytes;
+    }
+    return needed_bytes < estimate_spare_bytes(disk, status);
+  };
+  const Disk& primary = context_.get_disk(volume.primary);
+  if (!has_space(primary)) return false;
+  if (has_space(context_.get_disk(volume.buddy))) return true;
+  // The primary replaces a buddy that runs out of space, and then rewrites every block again.
+  const Disk* replacement =
+      placement_.choose_empty_buddy(volume, primary, [](const Disk&) { return true; });
+  return replacement != nullptr && has_space(*replacement) &&
+         context_.state.settings.recovery_policy() != proto::POLICY_WAIT_FOR_BUDDY;
 }
 
 // The entry follows every write that was acknowledged before the named request, so it also serves

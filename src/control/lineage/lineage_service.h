@@ -76,6 +76,8 @@ class LineageService {
 
   void handle_report(const Disk& sender, const proto::LineageReport& report);
   void decide_rollback_space(const Volume& volume, const proto::LineageReport& report);
+  // Whether the primary and a buddy accept writes of `rollback_bytes`.
+  bool can_store_rollback(const Volume& volume, uint64_t rollback_bytes);
   void decide_snapshots(const Volume& volume, const proto::LineageReport& report);
   void queue_reservation_decision(const Volume& volume, proto::Lineage lineage,
                                   proto::LogEntry entry = {});
@@ -97,6 +99,8 @@ class LineageService {
   std::list<Waiter> waiters_;
   // The members' latest reports on the volumes that have an unreplicated change.
   std::map<VolumeId, std::map<DiskId, proto::StoredLineage>> stored_lineages_;
+  // What the rollbacks that this leader has admitted write. Each decision erases the ended ones.
+  std::map<VolumeId, uint64_t> admitted_rollback_bytes_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
+#include "rpc/space_limits.h"
 
 namespace buddy {
 namespace {
@@ -45,8 +46,17 @@ uint64_t get_percentage(uint64_t value, uint32_t percent) {
   return value * percent / 100;
 }
 
-uint64_t compute_free_bytes(const Disk& disk, const DiskStatus& status) {
-  return subtract_saturating(disk.capacity_bytes, std::max(disk.reserved_bytes, status.used_bytes));
+// What `disk` stores outside its reservations.
+uint64_t compute_excess_bytes(const Disk& disk, const DiskStatus& status) {
+  return std::max(status.unreserved_bytes,
+                  subtract_saturating(status.used_bytes, disk.reserved_bytes));
+}
+
+uint64_t compute_free_bytes(const proto::ClusterSettings& settings, const Disk& disk,
+                            uint64_t excess_bytes, bool is_repair) {
+  const uint64_t limit_bytes =
+      disk.capacity_bytes - compute_margin_bytes(settings, disk, is_repair);
+  return subtract_saturating(subtract_saturating(limit_bytes, disk.reserved_bytes), excess_bytes);
 }
 
 bool lacks_second_copy(const Volume& volume) {
@@ -74,8 +84,13 @@ uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk
 
 uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                                   const DiskStatus& status, bool is_repair) {
-  return subtract_saturating(compute_free_bytes(disk, status),
-                             compute_margin_bytes(settings, disk, is_repair));
+  return compute_free_bytes(settings, disk, compute_excess_bytes(disk, status), is_repair);
+}
+
+uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status) {
+  if (status.lacks_spare_space) return 0;
+  return subtract_saturating(get_percentage(disk.capacity_bytes, kMaxClaimedPercent),
+                             disk.reserved_bytes + compute_excess_bytes(disk, status));
 }
 
 bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
@@ -107,9 +122,16 @@ Placement::PendingLoad& Placement::get_pending_load(const Disk& disk) {
 
 uint64_t Placement::get_reservable_bytes(const Disk& disk, const Volume* volume) {
   const bool is_repair = volume != nullptr && lacks_second_copy(*volume);
-  return subtract_saturating(compute_reservable_bytes(context_.state.settings, disk,
-                                                      context_.monitor.get_status(disk), is_repair),
-                             get_pending_load(disk).reserved_bytes);
+  uint64_t excess_bytes = compute_excess_bytes(disk, context_.monitor.get_status(disk));
+  if (is_repair && excess_bytes > 0) {
+    // The rest of the reservation is unwritten, or is the volume's own temporary data on `disk`.
+    const uint64_t overlap_bytes = subtract_saturating(volume->get_reserved_bytes(),
+                                                       estimate_missing_bytes_(*volume, disk.id));
+    excess_bytes = subtract_saturating(excess_bytes, overlap_bytes);
+  }
+  return subtract_saturating(
+      compute_free_bytes(context_.state.settings, disk, excess_bytes, is_repair),
+      get_pending_load(disk).reserved_bytes);
 }
 
 void Placement::hold_space(const Disk& disk, uint64_t size_bytes) {

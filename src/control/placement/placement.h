@@ -18,12 +18,16 @@
 namespace buddy {
 
 // What new volumes and full copies may still reserve on `disk`, above the floor and the reserve.
+// The data of copies without a reservation counts beside the reservations.
 uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                                   const DiskStatus& status, bool is_repair = false);
 
 // The part of `disk` that a reservation must leave free.
 uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                               bool is_repair);
+
+// What copies without a reservation may still add to `disk`, if every reservation is claimed whole.
+uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status);
 
 // Whether `disk` is within 5% of its capacity of refusing new volumes and snapshots.
 bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
@@ -37,7 +41,15 @@ class Placement {
   };
   using DiskFilter = std::function<bool(const Disk&)>;
 
+  // See CopySizes::estimate_missing_bytes.
+  using MissingBytesEstimator = std::function<uint64_t(const Volume&, DiskId)>;
+
   explicit Placement(LeaderContext& context) : context_(context) {}
+
+  // Call it before the first query for a volume that lacks its second copy.
+  void set_missing_bytes_estimator(MissingBytesEstimator estimator) {
+    estimate_missing_bytes_ = std::move(estimator);
+  }
 
   // Call it when a disk or the settings have changed.
   void invalidate_partners() { partners_.clear(); }
@@ -48,7 +60,8 @@ class Placement {
   // See DiskStatus::placement_exclusion_deadline.
   bool is_on_probation(const Disk& disk) const;
   // compute_reservable_bytes, less the reservations that are still queued. A `volume` that lacks
-  // its second copy may also use half of the reserve.
+  // its second copy may also use half of the reserve, and only the bytes that its fill brings must
+  // fit beside the unreserved data.
   uint64_t get_reservable_bytes(const Disk& disk, const Volume* volume = nullptr);
   // Counts `size_bytes` on `disk` until the changes queued so far have been applied.
   void hold_space(const Disk& disk, uint64_t size_bytes);
@@ -102,6 +115,7 @@ class Placement {
   void refresh_shared_bytes();
 
   LeaderContext& context_;
+  MissingBytesEstimator estimate_missing_bytes_;
   PartnerGraph partners_;
   std::vector<PendingLoad> pending_loads_;  // By Disk::index.
   // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.

@@ -99,6 +99,43 @@ TEST(PlacementTest, CreationLeavesFloorAndReserveToEmptyBuddies) {
   EXPECT_NE(cluster.request_grant(cluster.get_server(cluster.get_volume().primary)).epoch(), 0U);
 }
 
+TEST(PlacementTest, UnreservedDataCountsBesideUnwrittenReservations) {
+  FakeCluster cluster(2);
+  ASSERT_EQ(cluster.create_volumes("v", 1, 40 * kTiB).error_message(), "");
+  cluster.servers[0].heartbeat.set_used_bytes(40 * kTiB);
+  cluster.servers[0].heartbeat.set_unreserved_bytes(40 * kTiB);
+  cluster.world.run_for(1s);
+  EXPECT_EQ(ErrorCode{cluster.create_volumes("w", 1, 11 * kTiB).error_code()}, ErrorCode::kNoSpace);
+  EXPECT_EQ(
+      ErrorCode{cluster.call("resize_volume <name: 'v0' size_bytes: {}>", 51 * kTiB).error_code()},
+      ErrorCode::kNoSpace);
+  EXPECT_EQ(cluster.create_volumes("w", 1, 10 * kTiB).error_message(), "");
+}
+
+TEST(PlacementTest, RebuildIsNotBlockedByItsOwnTemporaryData) {
+  FakeCluster cluster(3);
+  ASSERT_EQ(cluster.create_volumes("v", 1, 60 * kTiB).error_message(), "");
+  FakeServer& primary = cluster.get_server(cluster.get_volume().primary);
+  cluster.get_server(cluster.get_volume().buddy).stop();
+  cluster.world.run_for(10ms);
+  ASSERT_TRUE(cluster.commit(primary, cluster.request_grant(primary), 100));
+  FakeServer& buddy = cluster.get_server(cluster.get_volume().buddy);
+  cluster.send(primary, "copy_reports <volume: {} stored_bytes: {}>", cluster.get_volume().id,
+               60 * kTiB);
+  cluster.send(buddy, "copy_reports <volume: {} stored_bytes: {}>", cluster.get_volume().id,
+               50 * kTiB);
+  const auto is_reserved_beside = [&](uint64_t other_bytes) {
+    buddy.heartbeat.set_used_bytes(50 * kTiB + other_bytes);
+    buddy.heartbeat.set_unreserved_bytes(50 * kTiB + other_bytes);
+    cluster.world.run_for(1s);
+    cluster.call("update_settings <server_wait_seconds: 5 outage_wait_seconds: 5>");
+    cluster.world.run_for(1min);
+    return cluster.get_volume().find_copy(buddy.get_disk())->is_reserved;
+  };
+  EXPECT_FALSE(is_reserved_beside(40 * kTiB));
+  EXPECT_TRUE(is_reserved_beside(30 * kTiB));
+}
+
 TEST(PlacementTest, MovesUnstartedVolumeAwayFromDeadServers) {
   FakeCluster cluster(3);
   for (FakeServer& server : cluster.servers) cluster.world.get_network().isolate_host(server.host);

@@ -40,7 +40,11 @@ CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
       routes_(routes),
       statistics_(statistics),
       event_timer_(context.runtime.create_timer([this] { report_ended_fills(); })),
-      recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {}
+      recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {
+  placement.set_missing_bytes_estimator([this](const Volume& volume, DiskId target) {
+    return planner_->estimate_missing_bytes(volume, target);
+  });
+}
 
 void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::FillResult& result : message.fill_results()) handle_fill_result(sender, result);

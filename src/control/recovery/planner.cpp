@@ -108,6 +108,10 @@ class Planner final : public RecoveryPlanner {
     if (volume != nullptr) sizes_.record_report(*volume, disk, report);
   }
 
+  uint64_t estimate_missing_bytes(const Volume& volume, DiskId target) const override {
+    return sizes_.estimate_missing_bytes(volume, target);
+  }
+
   void describe_volume(const Volume& volume, proto::VolumeDescription& description) override {
     reporter_.describe_volume(volume, description);
   }

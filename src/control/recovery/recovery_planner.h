@@ -147,6 +147,8 @@ class RecoveryPlanner {
   // For copies that have a record.
   virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
 
+  // See CopySizes.
+  virtual uint64_t estimate_missing_bytes(const Volume& volume, DiskId target) const = 0;
   // For a volume that is not healthy: sets waiting_for, seconds_to_heal and the fill progress.
   virtual void describe_volume(const Volume& volume, proto::VolumeDescription& description) = 0;
   // Sets RecopyStatus from running_fill_count on, and may add warnings.
