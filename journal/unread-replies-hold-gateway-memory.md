@@ -24,7 +24,8 @@ tell that from a close. One volume has at most 21 requests of 32 MiB at the defa
 **Second fix.** The paused clients of several volumes still exhausted the budget. While a connection without memory is refused, the
 gateway now closes connections whose client has transferred nothing for 3 s, despite an unread reply or an incomplete payload. It
 stops once the budget has space again, so a paused client is otherwise left alone. One that is closed and does not reconnect
-gets errors. The first version also closed a remote holder, which another writer could then have fenced. That holder is now exempt.
+gets errors. The first version also closed a remote holder, which another writer could then have fenced. That holder is now exempt,
+as is [every tagged or anonymous client](stall-close-leaves-broken-session.md), so those can still exhaust the budget.
 
 **Still open.** The requests of unavailable volumes exhaust the budget: about 30 volumes with one 32 MiB request each, or 1,000 with
 1 MiB each. No admission rule prevents that, because a volume's first request looks the same whether or not it will finish. A rule that

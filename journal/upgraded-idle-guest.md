@@ -12,4 +12,8 @@ one fell back to the identifier. The others reported an unknown state, so the gu
 namespace would have kept its volume until a reboot. A killed guest with a tag would have kept it too, because the check that releases
 an idle holder lacked the fallback.
 
+**Regression.** The model that tested ownership killed such a guest and started it again at once, and got a read-only export in 15 of 16
+runs. A fourth check, in `WriteArbiter::list_writers`, lacked the fallback, so only the check every 0.5 s saw the end. It now uses
+`get_peer_state` too (`test_killed_upgraded_guest_is_replaced_at_once`).
+
 **Test.** `test_idle_guest_keeps_its_volume_after_an_upgrade`, whose two cases of version 2 failed without the fix.

@@ -1,13 +1,10 @@
 """The replacement of a killed idle guest whose session an earlier release has recorded."""
 
 from gateways import Gateway
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
 from test_upgraded_idle_guest import upgrade_gateway
 
 
-@known_bug("only the periodic check sees the end of a process without an origin",
-           is_intermittent=True)
 def test_killed_upgraded_guest_is_replaced_at_once(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -17,5 +14,4 @@ def test_killed_upgraded_guest_is_replaced_at_once(create_cluster):
             upgrade_gateway(gateway, former_version=2)
             assert not try_write(gateway.get_uri("disk"), 0x22)
         has_replacement_written = try_write(gateway.get_uri("disk"), 0x33)
-    with check_known_bug():
-        assert has_replacement_written
+    assert has_replacement_written

@@ -1,4 +1,4 @@
-"""The gateway closes the connection of a client that still awaits replies."""
+"""When the gateway may close the connection of a client that still awaits replies."""
 
 import contextlib
 import socket
@@ -11,6 +11,7 @@ from gateways import Gateway
 from harness import KIB, MIB, SECTOR
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import run_tool, try_write
+from proxies import start_proxy
 from raw_nbd import COMMAND_DISCONNECT, COMMAND_READ, RawClient
 
 REQUEST_BYTES = 32 * MIB
@@ -26,11 +27,11 @@ def cluster(create_cluster):
 
 
 @pytest.fixture
-def gateway(cluster):
+def gateway(cluster, multi_connection):
     """Has memory for the reads of all but one of VOLUME_NAMES."""
     for name in VOLUME_NAMES:
         cluster.create_volume(name)
-    with Gateway(cluster, total_buffer="128M", multi_connection="never") as started:
+    with Gateway(cluster, total_buffer="128M", multi_connection=multi_connection) as started:
         yield started
 
 
@@ -42,11 +43,11 @@ def count_remaining_bytes(client):
     return size_bytes
 
 
-def read_volumes_slowly(gateway, bytes_per_second):
+def read_volumes_slowly(gateway, bytes_per_second, name_suffix=""):
     """Returns each reader's received bytes. `bytes_per_second` applies for STALL_SECONDS."""
     def read_volume(name):
         with RawClient(gateway.address) as client:
-            assert client.open_export(name)
+            assert client.open_export(name + name_suffix)
             client.send_command(COMMAND_READ, 0, REQUEST_BYTES)
             size_bytes = 0
             deadline = time.monotonic() + STALL_SECONDS
@@ -61,25 +62,44 @@ def read_volumes_slowly(gateway, bytes_per_second):
         return list(executor.map(read_volume, VOLUME_NAMES))
 
 
-@known_bug("reading from the kernel's send buffer does not count as progress", is_intermittent=True)
+@pytest.mark.parametrize("multi_connection", ["direct"])
 def test_slow_reader_of_a_unix_socket_gets_its_whole_reply(gateway):
     received_bytes = read_volumes_slowly(gateway, 256 * KIB)
-    with check_known_bug():
-        assert set(received_bytes) == {REPLY_HEADER_BYTES + REQUEST_BYTES}
+    assert set(received_bytes) == {REPLY_HEADER_BYTES + REQUEST_BYTES}
 
 
-@known_bug("the close of a paused reader leaves a broken session", is_intermittent=True)
+@pytest.mark.parametrize("multi_connection", ["never"])
 def test_paused_anonymous_reader_blocks_no_later_client(gateway):
     read_volumes_slowly(gateway, 0)
     for name in VOLUME_NAMES:
         assert try_write(gateway.get_uri(f"{name}+vm"), 0x11)
         with RawClient(gateway.address) as client:
             is_open = client.open_export(name)
-        with check_known_bug():
-            assert is_open
+        assert is_open
 
 
-@known_bug("an open closes a holder that has shut down its sending side", is_intermittent=True)
+@pytest.mark.parametrize("multi_connection", ["direct"])
+def test_paused_tagged_reader_blocks_no_later_client_with_its_tag(gateway):
+    read_volumes_slowly(gateway, 0, "+tool")
+    for name in VOLUME_NAMES:
+        assert try_write(gateway.get_uri(f"{name}+vm"), 0x11)
+        assert try_write(gateway.get_uri(f"{name}+tool"), 0x22)
+
+
+@known_bug("an anonymous client of the same host may be the closed process's reconnect",
+           is_intermittent=True)
+@pytest.mark.parametrize("multi_connection", ["local"])
+def test_paused_process_blocks_no_later_client_of_a_proxy(gateway):
+    read_volumes_slowly(gateway, 0)
+    with start_proxy(gateway) as proxy:
+        for name in VOLUME_NAMES:
+            assert try_write(gateway.get_uri(f"{name}+vm"), 0x11)
+            with RawClient(proxy.address) as client:
+                is_open = client.open_export(name)
+            with check_known_bug():
+                assert is_open
+
+
 def test_writes_before_a_disconnect_succeed_although_a_reader_opens(cluster):
     write_count = 100
     cluster.create_volume("disk", "64M", "--iops", 16)
@@ -94,12 +114,9 @@ def test_writes_before_a_disconnect_succeed_although_a_reader_opens(cluster):
         client.socket.shutdown(socket.SHUT_WR)
         run_tool("nbdinfo", "--size", cluster.get_uri("disk"))
         reply_count = count_remaining_bytes(client) // REPLY_HEADER_BYTES
-    with check_known_bug():
-        assert reply_count == write_count
+    assert reply_count == write_count
 
 
-@known_bug("the input resumes after NBD_CMD_DISC, and its end clears the command queue",
-           is_intermittent=True)
 def test_split_reads_before_a_disconnect_succeed(cluster):
     read_count = 2
     cluster.create_volume("disk", "64M", "--bandwidth", "2M")
@@ -110,5 +127,4 @@ def test_split_reads_before_a_disconnect_succeed(cluster):
         client.send_command(COMMAND_DISCONNECT)
         client.socket.shutdown(socket.SHUT_WR)
         received_bytes = count_remaining_bytes(client)
-    with check_known_bug():
-        assert received_bytes == read_count * (REPLY_HEADER_BYTES + MIB)
+    assert received_bytes == read_count * (REPLY_HEADER_BYTES + MIB)

@@ -7,6 +7,7 @@ import pytest
 
 from gateways import Gateway
 from harness import MIB, wait_until
+from known_bugs import check_known_bug, known_bug
 from raw_nbd import COMMAND_READ, COMMAND_WRITE, RawClient
 
 REQUEST_BYTES = 32 * MIB
@@ -19,9 +20,9 @@ def cluster(create_cluster):
 
 @pytest.fixture
 def gateway(cluster, sources):
-    """Has one unread reply for each volume name in `sources`."""
+    """Has one unread reply for each export name in `sources`."""
     for name in {"disk", *sources}:
-        cluster.create_volume(name)
+        cluster.create_volume(name.partition("+")[0])
     with Gateway(cluster, total_buffer="128M") as started, contextlib.ExitStack() as stack:
         for name in sources:
             reader = stack.enter_context(RawClient(started.address))
@@ -58,3 +59,11 @@ def test_holder_that_closes_during_a_large_write_admits_another_gateway(cluster,
         assert client.receive_error_number() == 0
         client.send_command(COMMAND_WRITE, 0, REQUEST_BYTES, bytes(4096))
     wait_until(lambda: run_write(cluster.get_uri("disk"), 4096) == 0, "the volume is writable")
+
+
+@known_bug("a paused client with a tag keeps its memory")
+@pytest.mark.parametrize("sources", [["a+reader", "b+reader", "c+reader"]])
+def test_large_write_succeeds_despite_paused_tagged_readers(gateway):
+    exit_status = run_write(gateway.get_uri("disk"), REQUEST_BYTES)
+    with check_known_bug():
+        assert exit_status == 0

@@ -79,6 +79,8 @@ class Stream {
   virtual void send_copy(ByteSpan bytes) = 0;
   // Queued bytes that the operating system has not yet accepted.
   virtual size_t get_unsent_bytes() const = 0;
+  // What the operating system has accepted and the peer has not taken. It may include overhead.
+  virtual size_t get_kernel_queue_bytes() const { return 0; }
   // Bytes that are still unsent after `deadline` are discarded, and the stream closes with
   // kTimeout.
   virtual void set_send_deadline(MonotonicTime deadline) = 0;

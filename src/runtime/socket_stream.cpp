@@ -1,8 +1,10 @@
 #include "runtime/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <climits>
@@ -354,6 +356,10 @@ class SocketStream final : public Stream {
     if (SendQueue* queue = connection_->prepare_send()) queue->push_copy(bytes);
   }
   size_t get_unsent_bytes() const override { return connection_->get_unsent_bytes(); }
+  size_t get_kernel_queue_bytes() const override {
+    int size_bytes = 0;
+    return ioctl(connection_->get_socket(), SIOCOUTQ, &size_bytes) == 0 ? size_bytes : 0;
+  }
   void set_send_deadline(MonotonicTime deadline) override {
     connection_->set_send_deadline(deadline);
   }

@@ -92,9 +92,10 @@ bool close_dead_connections(const Session& session, Duration waited, bool may_cl
   for (NbdSocket* socket : std::vector(session.sockets)) {
     // The unread bytes of a closed connection may hold its disconnect command.
     const bool has_closed = socket->has_peer_closed();
+    const bool is_gone = socket->is_peer_gone();
     if (has_closed ? waited >= kProbeTimeout : is_silence_confirmed(*socket, waited)) {
-      socket->record_probe_timeout();
-      if (has_closed || may_close_silent) socket->close_with_error("the client does not answer");
+      if (!has_closed) socket->record_probe_timeout();
+      if (is_gone || may_close_silent) socket->close_with_error("the client does not answer");
     } else if (waited < kProbeTimeout) {
       // An abandoned connection answers again shortly before its close arrives.
       const bool awaits_close = may_close_silent && session.may_be_superseded;

@@ -29,10 +29,12 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
   }
 }
 
-bool ExportHandle::needs_connection_to_hold_volume() const {
+bool ExportHandle::may_abort_connection() const {
   const SessionRecord& record = session_->record;
-  return is_holder() ? !is_client_running(context_.options, record)
-                     : record.may_have_written && may_write();
+  if (!record.tag.empty() || !is_client_running(context_.options, record)) return false;
+  // Only the close of a holder's last connection makes it an idle holder.
+  if (is_holder()) return session_->sockets.size() <= 1;
+  return !may_write() || !(record.may_have_written || record.continues_last_writer);
 }
 
 std::optional<Result<>> ExportHandle::check_write_access() {

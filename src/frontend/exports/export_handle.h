@@ -35,9 +35,9 @@ class ExportHandle {
   AttachedVolume& get_volume() const { return *export_->data; }
   // The client must get no further data, because another may have replaced it as the writer.
   bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
-  // The client holds the volume, and could not become an idle holder. If the gateway closed this
-  // connection, another client could therefore fence it.
-  bool needs_connection_to_hold_volume() const;
+  // Whether the gateway may close this connection to free its memory. The broken session must end
+  // with the client's process, and a client that keeps other writers out must continue to do so.
+  bool may_abort_connection() const;
 
   // The client has sent a command, so it has accepted this connection.
   void confirm_connection() {

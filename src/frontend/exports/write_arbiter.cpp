@@ -131,10 +131,9 @@ void WriteArbiter::detach_if_unused(const std::string& volume_name,
 SessionList WriteArbiter::list_writers(const std::string& volume_name, const Export& target) const {
   SessionList sessions = sessions_.list_sessions(volume_name);
   std::erase_if(sessions, [&](const std::shared_ptr<Session>& session) {
-    const bool is_present =
-        !session->sockets.empty() ||
-        (session->is_idle_holder &&
-         options_.get_process_state(session->record.origin) != ProcessState::kEnded);
+    const bool is_present = !session->sockets.empty() ||
+                            (session->is_idle_holder &&
+                             get_peer_state(options_, session->record) != ProcessState::kEnded);
     return !is_present || session->record.claim.owner != target.writing_owner ||
            !session->may_write(target.data->get_info());
   });

@@ -34,7 +34,7 @@ void NbdSocket::resume_input() {
   if (is_input_stopped_ || backlog_.empty() || !input.empty()) return;
   backlog_ = std::vector<std::byte>();
   consumed_backlog_bytes_ = 0;
-  stream_->set_receive_paused(false);
+  stream_->set_receive_paused(is_input_paused_);
 }
 
 bool NbdSocket::try_move_stream(const std::function<bool(Stream&, ByteSpan)>& try_move) {
@@ -45,6 +45,7 @@ bool NbdSocket::try_move_stream(const std::function<bool(Stream&, ByteSpan)>& tr
 }
 
 void NbdSocket::pause_input() {
+  is_input_paused_ = true;
   if (is_open()) stream_->set_receive_paused(true);
 }
 
@@ -71,6 +72,12 @@ void NbdSocket::close_with_error(std::string_view reason) {
   log_event(LogLevel::kWarning, "nbd_connection_closed", "reason=\"{}\"", reason);
   is_aborted_ = !has_peer_closed() && !has_local_peer_closed();
   close();
+}
+
+bool NbdSocket::is_peer_gone() {
+  if (!has_peer_closed()) return false;
+  if (!queued_bytes_at_peer_close_) queued_bytes_at_peer_close_ = queued_bytes_;
+  return queued_bytes_ == *queued_bytes_at_peer_close_ || has_peer_hung_up();
 }
 
 void NbdSocket::handle_data(ByteSpan bytes) {

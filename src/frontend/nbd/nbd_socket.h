@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -47,7 +48,7 @@ class NbdSocket {
   }
   // Calls try_move(stream, unconsumed input) with the stream paused, and closes if it returns true.
   bool try_move_stream(const std::function<bool(Stream&, ByteSpan)>& try_move);
-  // Receives nothing more, not even the peer's close.
+  // Receives nothing more, not even the peer's close. resume_input does not undo that.
   void pause_input();
   // Discards all further input.
   void stop_input();
@@ -72,9 +73,16 @@ class NbdSocket {
   void record_probe_timeout() { has_probe_timed_out_ = true; }
   // Once the socket is closed: whether the peer closed or reset it first.
   bool has_peer_closed() const { return is_open() ? stream_->has_peer_closed() : has_peer_closed_; }
+  // Like has_peer_closed, but false for a peer that has only stopped sending. Over TCP, only a
+  // reply that causes no reset shows that, so it needs one since an earlier call. The socket is
+  // open.
+  bool is_peer_gone();
   // Whether close_with_error has closed the socket while the peer had it open.
   bool is_aborted() const { return is_aborted_; }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
+  size_t get_kernel_queue_bytes() const {
+    return is_open() ? stream_->get_kernel_queue_bytes() : 0;
+  }
   // The bytes that have arrived, and those that the operating system has accepted for sending.
   uint64_t get_transferred_bytes() const {
     return received_bytes_ + queued_bytes_ - get_unsent_bytes();
@@ -94,6 +102,9 @@ class NbdSocket {
   size_t consumed_backlog_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t queued_bytes_ = 0;
+  // `queued_bytes_` at the first call of is_peer_gone after the peer's close.
+  std::optional<uint64_t> queued_bytes_at_peer_close_;
+  bool is_input_paused_ = false;
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
   bool has_peer_closed_ = false;

@@ -182,13 +182,17 @@ void NbdTransmission::close_if_abandoned() {
 void NbdTransmission::close_if_client_is_stalled() {
   const uint64_t previous_bytes =
       std::exchange(transferred_bytes_, socket_.get_transferred_bytes());
+  // A Unix socket accepts further bytes only once the client has read 3/4 of its buffer.
+  const size_t previous_queue_bytes =
+      std::exchange(kernel_queue_bytes_, socket_.get_kernel_queue_bytes());
   const bool is_stalled = previous_bytes == transferred_bytes_ &&
+                          previous_queue_bytes == kernel_queue_bytes_ &&
                           (state_ == State::kPayload || socket_.get_unsent_bytes() > 0);
   client_stall_duration_ = is_stalled ? client_stall_duration_ + kProgressCheckInterval : 0s;
   const Duration timeout =
       memory_.is_small() ? kSmallAccountStallTimeout : kLargeAccountStallTimeout;
   if (client_stall_duration_ < timeout || !socket_.is_open() ||
-      negotiated_.handle->needs_connection_to_hold_volume() ||
+      !negotiated_.handle->may_abort_connection() ||
       !memory_.is_blocking_others(kCommandOverheadBytes + kMaxNbdPayloadBytes)) {
     return;
   }

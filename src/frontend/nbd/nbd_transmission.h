@@ -108,8 +108,9 @@ class NbdTransmission {
   bool is_waiting_for_rate_window_ = false;
   MemoryBudget::Account memory_;
   const std::unique_ptr<Timer> progress_timer_;
-  // For how long the client has left socket_.get_transferred_bytes() at this value.
+  // The socket's values at the last check, and for how long neither has changed.
   uint64_t transferred_bytes_ = 0;
+  size_t kernel_queue_bytes_ = 0;
   Duration client_stall_duration_{};
   // The part of memory_ that belongs to commands whose replies have been queued.
   uint64_t reply_bytes_ = 0;

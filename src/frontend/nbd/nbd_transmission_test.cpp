@@ -5,7 +5,14 @@ namespace {
 
 using namespace std::string_literals;
 
-using NbdTransmissionTest = GatewayFixture;
+class NbdTransmissionTest : public GatewayFixture {
+ protected:
+  // Call it before the first connection.
+  void use_running_client_process() {
+    options.get_process_state_by_id = [](const auto&) { return ProcessState::kRunning; };
+    client_host->set_process_id("client");
+  }
+};
 
 std::string make_nonrepeating_text(size_t min_size_bytes) {
   std::string text;
@@ -187,6 +194,7 @@ TEST_F(NbdTransmissionTest, OnlyCommandsWithoutAConflictOvertakeStalledWrites) {
 }
 
 TEST_F(NbdTransmissionTest, PausedClientIsClosedOnlyWhenAnotherNeedsItsMemory) {
+  use_running_client_process();
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   cluster.data.resize(kMaxNbdPayloadBytes);
   for (const char* name : {"a", "b", "c"}) {
@@ -210,6 +218,7 @@ TEST_F(NbdTransmissionTest, PausedRemoteHolderKeepsItsConnectionAlthoughAnotherW
 }
 
 TEST_F(NbdTransmissionTest, SlowClientKeepsItsMemoryAlthoughAnotherWaits) {
+  use_running_client_process();
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   for (const char* name : {"a", "b", "c", "waiting"}) {
     open_export(name).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
