@@ -62,6 +62,7 @@ Task<> SegmentPool::start(uint64_t segment_count) {
   // The previous process may have allocated segments beyond the last used one. On a full file
   // system they are the reserves, so the search then covers all that the process may have freed.
   const uint64_t capacity_count = geometry_.get_capacity_blocks() / geometry_.get_segment_blocks();
+  allocated_tail_blocks_ = tail_reserve_blocks_;
   for (const uint64_t used_end : std::array<uint64_t, 2>{end_segment_, segment_count}) {
     const SegmentIndex count =
         subtract_saturating(std::min(used_end + get_target_count(), capacity_count), end_segment_);
@@ -72,6 +73,9 @@ Task<> SegmentPool::start(uint64_t segment_count) {
     }
     if (!is_file_system_full_) break;
   }
+  // A store with less ready space has never had that reserve, such as one from before 0.3.0.
+  if (get_ready_blocks() + tail_reserve_blocks_ / 2 < get_reserve_blocks())
+    allocated_tail_blocks_ = 0;
   is_maintenance_running_ = false;
   start_maintenance();
 }
@@ -200,6 +204,8 @@ Task<> SegmentPool::run_maintenance() {
   is_maintenance_running_ = true;
   while (true) {
     if (get_missing_count() == 0) is_file_system_full_ = false;
+    if (can_grow_file_ && get_missing_count() <= get_unreserved_target_count())
+      allocated_tail_blocks_ = tail_reserve_blocks_;
     // Refilling in steps of a quarter of the target saves system calls.
     const uint64_t tolerated_count =
         has_ready_blocks(demand_blocks_) ? get_unreserved_target_count() / 4 : 0;

@@ -59,7 +59,7 @@ class SegmentPool {
   // What writes must leave ready.
   uint64_t get_reserve_blocks() const {
     return checkpoint_reserve_blocks_ + pool_blocks_ +
-           (is_file_system_full_ ? tail_reserve_blocks_ : 0);
+           (is_file_system_full_ ? std::min(allocated_tail_blocks_, tail_reserve_blocks_) : 0);
   }
   // Whether `block_count` blocks beyond the reserves, or else all free blocks, are ready.
   bool has_ready_blocks(uint64_t block_count) const;
@@ -122,6 +122,9 @@ class SegmentPool {
   uint64_t checkpoint_reserve_blocks_ = 0;
   uint64_t pool_blocks_ = 0;
   uint64_t tail_reserve_blocks_ = 0;
+  // The reserve that the file has been able to allocate. Freed space refills no more than this
+  // before writes continue.
+  uint64_t allocated_tail_blocks_ = 0;
   uint64_t footprint_limit_blocks_ = 0;
   uint64_t demand_blocks_ = 0;
   bool is_zeroing_enabled_ = false;

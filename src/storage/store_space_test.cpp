@@ -118,6 +118,15 @@ TEST_P(FullFileSystemTest, DeletionFreesSpace) {
   expect_space_is_freed();
 }
 
+TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreThatNeverHadATailReserve) {
+  create_small_copies();
+  fill_file_system();
+  options.max_tail_reserve_bytes = 64 * kMiB;
+  restart_with_probability(1);
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
 TEST_P(FullFileSystemTest, ReservedTailsLeaveSpaceForDeletion) {
   options.max_tail_reserve_bytes = 64 * kMiB;
   restart_with_probability(1);
