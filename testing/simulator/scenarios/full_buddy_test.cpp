@@ -77,13 +77,12 @@ TEST_F(FullBuddyLoadTest, ReadOvertakesWritesThatFailForSpace) {
   start_servers(4 * kTiB, kGiB);
   set_disk_conditions(*old_buddy, {.is_full = true});
   submit_writes(volume, 24 * kMiB);
-  cluster->run_for(600ms);
-  restart_members();
+  cluster->run_for(5s);
   const Duration start_time = cluster->get_world().get_time();
-  const bool is_timely =
-      cluster->execute_io(volume, VolumeHistory::Kind::kRead, 0, kSectorsPerBlock) &&
-      cluster->get_world().get_time() - start_time < 5s;
-  check_known_failure(is_timely, "each failing write holds the client's window for 1 s");
+  const Result<> read =
+      cluster->execute_io(volume, VolumeHistory::Kind::kRead, 0, kSectorsPerBlock);
+  ASSERT_TRUE(read) << read.error().message;
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 5s);
 }
 
 TEST_F(FullBuddyLoadTest, RestartedPairStoresTheTailsOfManyVolumes) {
