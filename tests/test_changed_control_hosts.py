@@ -5,10 +5,8 @@ import re
 from control_plane import confirm_restore
 from etcd_members import CONTROLLERS, get_finding_messages
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 
 
-@known_bug("the sole survivor keeps its previous peer address, so no member can join it")
 def test_members_join_a_sole_survivor_at_a_new_address(create_cluster):
     cluster = create_cluster("--servers", 2)
     previous_port = cluster.get_processes()["etcd-3"]["first_port"]
@@ -24,8 +22,7 @@ def test_members_join_a_sole_survivor_at_a_new_address(create_cluster):
     wait_until(lambda: not cluster.get_processes()["etcd-1"]["pid"] or
                cluster.run("status", "--wait", "1s", check=False).returncode == 0,
                "etcd-1 has exited, or every member is up")
-    with check_known_bug():
-        assert cluster.get_processes()["etcd-1"]["pid"], result.stderr
+    assert cluster.get_processes()["etcd-1"]["pid"], result.stderr
 
 
 def restart_with_one_controller(cluster, role):
