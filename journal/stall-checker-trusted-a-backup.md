@@ -9,3 +9,6 @@ restore had replaced those with the members of the backup, which lacked the late
 **Fix.** The checker ignores the members of an unconfirmed record. The product is unchanged.
 
 **Test.** `RestoreScenarioTest.SplitHistoryIsOutsideTheConditionsOfTheStallBound`, which failed without the fix.
+
+`--restore` seeds 73000219 and 3120000351 and `--hold-faults` seed 71000376 had the same cause. Each failed in a working copy without the
+fix. With only the fix added, each has the same trace up to the former violation, and passes.

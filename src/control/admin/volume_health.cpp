@@ -126,6 +126,9 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   }
 
   if (stall == Stall::kPair) {
+    // A restore loses the start_epoch of a running process, but not the truncation of its copy.
+    if (find_waiting_member(state, disks, volume) != nullptr)
+      return explain_unavailability(state, disks, volume, lacks_candidate);
     return {proto::VOLUME_UNAVAILABLE, "both members run, but one gets no answer from the other",
             "a working link between the members, or from one of them to another server",
             /*is_recovery_blocked=*/true};

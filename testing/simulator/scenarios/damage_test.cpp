@@ -350,6 +350,38 @@ class TruncatedCopyTest : public DamageTest {
     EXPECT_EQ(disks.disks(0).truncated_volume_count(), 1);
     EXPECT_TRUE(is_member(*old_buddy));
   }
+
+  void restore_control_plane() {
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    *request.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+    cluster->wipe_control_plane();
+    cluster->run_for(2s);
+    ASSERT_TRUE(cluster->execute_request(request));
+    cluster->run_for(10s);
+  }
+
+  void start_partner_with_unreadable_write() {
+    expect_loss_of_block();
+    damage_block(*old_buddy, kBlock);
+    old_buddy->start();
+    cluster->run_for(5s);
+  }
+
+  void expect_service_after_advised_vouch() {
+    const Epoch epoch = get_epoch();
+    cluster->run_for(10s);
+    EXPECT_EQ(get_epoch(), epoch);
+    EXPECT_THAT(get_status().findings(),
+                testing::Contains(testing::Property(&proto::Finding::message,
+                                                    testing::HasSubstr("`buddy vouch --force`"))));
+    proto::WaitingDisks disks = list_waiting_disks();
+    disks.set_is_forced(true);
+    ASSERT_TRUE(vouch_for_disks(disks));
+    EXPECT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }, 5s));
+    EXPECT_TRUE(cluster->write_blocks(volume, kBlock));
+    expect_convergence();
+  }
 };
 
 TEST_F(TruncatedCopyTest, WaitsForItsPartnerDespiteVouch) {
@@ -401,14 +433,20 @@ TEST_F(DamageTest, SealedWriteThatIsCorruptOnBothMembersFailsItsReads) {
 }
 
 TEST_F(TruncatedCopyTest, WaitsAfterARestore) {
-  proto::AdminRequest request;
-  request.mutable_read_backup();
-  *request.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
-  cluster->wipe_control_plane();
-  cluster->run_for(2s);
-  ASSERT_TRUE(cluster->execute_request(request));
-  cluster->run_for(10s);
+  restore_control_plane();
   expect_wait_despite_vouch();
+}
+
+TEST_F(TruncatedCopyTest, ForcedVouchEndsTheWaitForAnUnreadableWrite) {
+  start_partner_with_unreadable_write();
+  expect_service_after_advised_vouch();
+}
+
+TEST_F(TruncatedCopyTest, ForcedVouchEndsTheWaitForAnUnreadableWriteAfterARestore) {
+  start_partner_with_unreadable_write();
+  restore_control_plane();
+  ASSERT_EQ(confirm_restore(), "");
+  expect_service_after_advised_vouch();
 }
 
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {

@@ -2,6 +2,7 @@
 
 #include "checkers/violation.h"
 #include "control/placement/placement.h"
+#include "replication/reconfiguration/damaged_tail.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/lineage_workload.h"
 #include "simulator/schedule/restore_faults.h"
@@ -92,21 +93,36 @@ Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
   return {};
 }
 
+bool has_damaged_tail(SimulatedCluster& cluster, DiskId disk, VolumeId volume) {
+  return std::ranges::any_of(cluster.get_server(disk).list_stores(), [&](const Store* store) {
+    const CopyState* copy = store->get_disk_id() == disk ? store->find_copy(volume) : nullptr;
+    return copy != nullptr && find_last_damaged_sequence(*copy) != 0;
+  });
+}
+
+// Whether a truncated member's partner cannot supply the dropped writes. Bad sectors are permanent.
+bool needs_forced_vouch(SimulatedCluster& cluster, const Volume& volume) {
+  const auto& disks = cluster.get_state().disks;
+  return std::ranges::any_of(std::array{volume.primary, volume.buddy}, [&](DiskId partner) {
+    return disks.find(partner)->is_lost ||
+           (disks.find(volume.get_other_member(partner))->is_truncated(volume) &&
+            has_damaged_tail(cluster, partner, volume.id));
+  });
+}
+
 // An empty disk is refused while a restarted partner of its predecessor may be old, and a truncated
-// copy waits even for a lost partner. The operator vouches only on that advice, so that every other
-// wait must end by itself.
+// copy waits even for a lost or damaged partner. The operator vouches only on that advice, so that
+// every other wait must end by itself.
 void admit_empty_disks(SimulatedCluster& cluster) {
   proto::AdminRequest request;
   request.mutable_get_status();
   const auto reply = cluster.execute_request(request);
   if (!reply) return;
-  const ClusterState& state = cluster.get_state();
-  const bool has_lost_member = std::ranges::any_of(state.volumes, [&](const auto& entry) {
-    return state.disks.find(entry.second.primary)->is_lost ||
-           state.disks.find(entry.second.buddy)->is_lost;
-  });
+  const bool is_force_needed = std::ranges::any_of(
+      cluster.get_state().volumes,
+      [&](const auto& entry) { return needs_forced_vouch(cluster, entry.second); });
   for (const proto::Finding& finding : reply->status().findings()) {
-    if (finding.code() == "truncated_copies_wait" && has_lost_member)
+    if (finding.code() == "truncated_copies_wait" && is_force_needed)
       return vouch_for_intact_disks(cluster);
     if (finding.code() == "server_refused" &&
         finding.message().find(kVouchAdvice) != std::string::npos)
