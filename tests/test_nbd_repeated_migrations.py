@@ -1,0 +1,107 @@
+"""A guest keeps its tag through several gateways, and has not written since its first move."""
+
+import contextlib
+
+import pytest
+
+from gateways import Gateway
+from harness import wait_until
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import start_qemu, try_write
+
+EXPORT_NAME = "disk+vm"
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    started = create_cluster("--servers", 3)
+    started.create_volume("disk")
+    return started
+
+
+@pytest.fixture
+def gateways(cluster):
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(Gateway(cluster, name=f"host-{index}")) for index in range(3)]
+
+
+@pytest.fixture
+def moved_guest(cluster, gateways):
+    """Has only read through gateways[1]. Its tag wrote last through gateways[0]."""
+    with start_qemu(gateways[0], export_name=EXPORT_NAME) as killed_guest:
+        assert killed_guest.write(0x11)
+    wait_until(lambda: is_writable(cluster), "gateways[0] has detached")
+    with start_qemu(gateways[1], export_name=EXPORT_NAME) as guest:
+        assert "read 4096/4096" in guest.run("read 0 4k")
+        yield guest
+
+
+def is_writable(cluster):
+    with cluster.connect("disk") as handle:
+        return not handle.is_read_only()
+
+
+def allow_handover(cluster):
+    cluster.run("volume", "allow-handover", "disk")
+
+
+def wait_until_detached(cluster, gateway):
+    def has_detached():
+        # `holder` also names a gateway with only a broken session, which `standbys` then lists.
+        volume = cluster.get_volume("disk")
+        holder = volume["holder"] or ""
+        return f"(pid {gateway.process.pid})" not in holder or holder in volume["standbys"]
+
+    wait_until(has_detached, "the source's gateway has detached")
+
+
+def migrate_during_first_write(cluster, source, destination_gateway):
+    """Returns whether the destination can write after `source` has written under the permit."""
+    allow_handover(cluster)
+    with start_qemu(destination_gateway, export_name=EXPORT_NAME) as destination:
+        assert source.write(0x22)
+        return destination.write(0x33)
+
+
+@known_bug("the first gateway continues the killed source's session, without a standby's claim")
+def test_guest_migrates_back_to_the_gateway_of_its_killed_source(cluster, gateways):
+    with start_qemu(gateways[0], export_name=EXPORT_NAME) as source:
+        assert source.write(0x11)
+        allow_handover(cluster)
+        with start_qemu(gateways[1], export_name=EXPORT_NAME) as guest:
+            source.process.kill()
+            wait_until_detached(cluster, gateways[0])
+            has_destination_written = migrate_during_first_write(cluster, guest, gateways[0])
+    with check_known_bug():
+        assert has_destination_written
+
+
+@known_bug("the first destination counts as the holder, so the next permit only renews its own")
+def test_second_permit_survives_the_first_write_of_the_first_destination(cluster, gateways):
+    with start_qemu(gateways[0], export_name=EXPORT_NAME) as source:
+        assert source.write(0x11)
+        allow_handover(cluster)
+        with start_qemu(gateways[1], export_name=EXPORT_NAME) as guest:
+            source.send("quit")
+            wait_until_detached(cluster, gateways[0])
+            has_destination_written = migrate_during_first_write(cluster, guest, gateways[2])
+    with check_known_bug():
+        assert has_destination_written
+
+
+@known_bug("the first gateway resumes the tag's broken session without a check for other writers")
+@pytest.mark.usefixtures("moved_guest")
+def test_second_guest_with_the_tag_cannot_write_through_the_first_gateway(gateways):
+    has_other_written = try_write(gateways[0].get_uri(EXPORT_NAME), 0xaa)
+    with check_known_bug():
+        assert not has_other_written
+
+
+@known_bug("a new primary does not await the moved guest before it grants a claim to its tag",
+           is_intermittent=True)
+@pytest.mark.usefixtures("moved_guest")
+def test_second_guest_with_the_tag_cannot_write_after_a_failover(cluster, gateways):
+    cluster.kill(cluster.get_volume("disk")["primary"])
+    has_other_written = try_write(gateways[2].get_uri(EXPORT_NAME), 0xaa)
+    with check_known_bug():
+        assert not has_other_written
