@@ -15,6 +15,16 @@ bool is_contention(const Error& error) {
   return error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
 }
 
+bool is_detached(SimulatedCluster& cluster, VolumeId id) {
+  const Volume* volume = cluster.get_state().volumes.find(id);
+  if (volume == nullptr) return false;
+  return std::ranges::any_of(cluster.get_server(volume->primary).list_stores(),
+                             [id](const Store* store) {
+                               const CopyState* copy = store->find_copy(id);
+                               return copy != nullptr && copy->attachment.client == ClientId{};
+                             });
+}
+
 }  // namespace
 
 LineageClient::LineageClient(SimulatedCluster& cluster)
@@ -99,8 +109,11 @@ void LineageSession::advance_handover() {
     if (!requests_.empty()) return;
     handle_ = std::move(standby_);
     client_index_ = 1 - client_index_;
+    is_takeover_pending_ = true;
     return client_.count_event("handover");
   }
+  // An earlier permit would only renew the one that the pending takeover uses up.
+  if (is_takeover_pending_ && !is_detached(client_.get_cluster(), volume_)) return;
   is_opening_ = has_competitor_ = true;
   const auto on_attached = lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
     is_opening_ = false;
@@ -167,10 +180,12 @@ void LineageSession::drop_handles() {
   for (auto& [number, request] : requests_) request.send_time.reset();
   standby_.reset();
   handle_.reset();
+  is_takeover_pending_ = false;
 }
 
 void LineageSession::finish_request(uint64_t number) {
   client_.count_event(is_guest_ ? "guest_request" : "native_request");
+  if (requests_.at(number).access != Access::kRead) is_takeover_pending_ = false;
   record_shared_progress(requests_.at(number).send_time.value_or(Duration::max()));
   end_attempt(number);
   requests_.erase(number);

@@ -122,7 +122,8 @@ class LineageSession {
   Duration progress_time_{};
   Continuation on_closed_;
   bool is_guest_ = false;
-  bool is_opening_ = false;  // The holder or a standby.
+  bool is_opening_ = false;           // The holder or a standby.
+  bool is_takeover_pending_ = false;  // `handle_` was a standby, and has not written yet.
   bool is_detaching_ = false;
   bool is_backing_off_ = false;
   bool is_deletion_pending_ = false;
