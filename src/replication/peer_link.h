@@ -6,6 +6,7 @@
 #include "common/identifiers.h"
 #include "health/health.h"
 #include "replication/space_shortage.h"
+#include "replication/unreserved_window.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
@@ -33,6 +34,7 @@ class PeerLink {
   virtual proto::ServerCondition get_condition() const = 0;
   // Of the peer's disk.
   virtual SpaceShortage get_space_shortage() const = 0;
+  virtual UnreservedWindow& get_unreserved_window() = 0;
   // The frames that have arrived for any volume, which excludes pings and echoes.
   virtual uint64_t get_received_message_count() const = 0;
 

@@ -259,6 +259,7 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
   }
   requester_.finish_attempt();
   end_role();
+  drop_tail_for_unreserved_candidate(*grant.link);
   waiting_prepare_.reset();
   record_role_epoch(epoch);
   role_.emplace<Proposal>(host_, grant.message, view_, grant.link, is_restarted_,
@@ -463,6 +464,21 @@ void Replica::drop_tail_for_full_partner() {
       partner_link_->get_condition() != proto::CONDITION_FULL_DISK) {
     return;
   }
+  drop_unacknowledged_tail();
+}
+
+// The prepare would store the tail without spare space. The client repeats those writes in the next
+// epoch, where they can wait.
+void Replica::drop_tail_for_unreserved_candidate(PeerLink& link) {
+  if (!is_tail_unacknowledged_ || view_.is_reserved(link.get_peer())) return;
+  const uint64_t tail_bytes = host_.get_store().find_copy(volume_)->tail_bytes;
+  if (tail_bytes > 0 && (link.get_space_shortage() != SpaceShortage::kNone ||
+                         !link.get_unreserved_window().has_space(tail_bytes))) {
+    drop_unacknowledged_tail();
+  }
+}
+
+void Replica::drop_unacknowledged_tail() {
   is_tail_unacknowledged_ = false;
   const CopyState& copy = *host_.get_store().find_copy(volume_);
   if (copy.tail.empty()) return;

@@ -117,6 +117,9 @@ class Replica {
   void abandon_grant(Epoch epoch);
 
   void drop_tail_for_full_partner();
+  void drop_tail_for_unreserved_candidate(PeerLink& link);
+  // Requires is_tail_unacknowledged_, and no role.
+  void drop_unacknowledged_tail();
   void try_accept_prepare();
   void schedule_poll(MonotonicTime time);
 

@@ -41,6 +41,8 @@ class ReplicaHost : public ControlSender {
   virtual VolumeView get_view(VolumeId volume) const = 0;
   virtual proto::ServerCondition get_condition() const = 0;
   virtual SpaceShortage get_space_shortage() const = 0;
+  // Counts the `size_bytes` of a log entry that the store has just received.
+  virtual void record_stored_write(VolumeId volume, uint64_t size_bytes) = 0;
   // Counts the `size_bytes` that a fill is about to store. Returns false instead if the disk has no
   // spare space, and is a member of `volume` without a reservation.
   virtual bool try_claim_fill_space(VolumeId volume, uint64_t size_bytes) = 0;

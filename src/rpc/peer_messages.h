@@ -30,7 +30,9 @@ struct PeerHeartbeat {
   int64_t ping_time = 0;     // The sender's monotonic clock, in nanoseconds.
   uint64_t echoed_number = 0;
   int64_t echoed_time = 0;
-  uint32_t condition = 0;  // A proto::ServerCondition.
+  uint16_t condition = 0;  // A proto::ServerCondition.
+  // The limit of the receiver's UnreservedWindow, in units of kMaxRequestBytes.
+  uint16_t unreserved_window_size = 0;
   uint16_t needs_link = 0;
   uint16_t space_shortage = 0;  // A SpaceShortage.
 };

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
+#include "rpc/space_limits.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -30,11 +31,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
       links_(make_link_context(), addresses_),
       clients_(runtime, store.get_disk_id(),
-               [this](PendingRequest request) {
-                 if (request.header.operation == Operation::kWrite)
-                   spare_space_.record_write(request.header.volume, request.data.size());
-                 replicas_.handle_request(std::move(request));
-               }),
+               [this](PendingRequest request) { replicas_.handle_request(std::move(request)); }),
       control_(runtime, options, store, make_control_handlers()),
       repairer_(*this),
       damage_(*this),
@@ -145,13 +142,12 @@ LinkContext DiskService::make_link_context() {
           .credential = options_.credential,
           .disk = store_.get_disk_id(),
           .address = options_.address,
+          .unreserved_window_bytes =
+              store_.get_space_usage().capacity_bytes / 100 * kUnreservedWindowPercent,
           .on_frame =
               [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
-                if (frame.type == FrameType::kAppend) {
+                if (frame.type == FrameType::kAppend)
                   statistics_.record_foreground(runtime_.get_time());
-                  if (Append append; frame.decode_header(append))
-                    spare_space_.record_write(append.volume, frame.payload.size());
-                }
                 return replicas_.handle_peer_frame(link, frame);
               },
           .on_change = [this] { schedule_poll(); },

@@ -51,6 +51,10 @@ class DiskService final : private ReplicaHost {
   VolumeView get_view(VolumeId volume) const override;
   proto::ServerCondition get_condition() const override { return condition_; }
   SpaceShortage get_space_shortage() const override { return spare_space_.get_shortage(); }
+  void record_stored_write(VolumeId volume, uint64_t size_bytes) override {
+    spare_space_.record_change(volume);
+    spare_space_.record_write(volume, size_bytes);
+  }
   bool try_claim_fill_space(VolumeId volume, uint64_t size_bytes) override;
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }

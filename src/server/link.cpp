@@ -138,7 +138,9 @@ void Link::suspect_peer() {
 
 void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   if (session_ == 0) return;
-  heartbeat.condition = static_cast<uint32_t>(context_.condition);
+  heartbeat.condition = static_cast<uint16_t>(context_.condition);
+  heartbeat.unreserved_window_size = static_cast<uint16_t>(std::min<uint64_t>(
+      context_.unreserved_window_bytes / context_.count_links() / kMaxRequestBytes, UINT16_MAX));
   heartbeat.space_shortage = to_integer(context_.space_shortage);
   heartbeat.needs_link = is_needed() ? 1 : 0;
   send_frame(PeerHeartbeat::kType, encode_struct(heartbeat), std::move(padding), Priority::kUrgent);
@@ -244,6 +246,7 @@ void Link::close_connection() {
 void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   if (heartbeat.needs_link != 0) last_needed_time_ = context_.runtime.get_time();
   peer_space_shortage_ = SpaceShortage{heartbeat.space_shortage};
+  unreserved_window_.set_limit(heartbeat.unreserved_window_size * kMaxRequestBytes);
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
   if (std::exchange(peer_condition_, condition) != condition) context_.on_change();
   if (heartbeat.ping_number != 0) {

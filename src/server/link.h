@@ -21,6 +21,9 @@ struct LinkContext {
   std::string address;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   SpaceShortage space_shortage = SpaceShortage::kNone;
+  // The sum of the limits that the peers get for their UnreservedWindow, in equal parts.
+  uint64_t unreserved_window_bytes = 0;
+  std::function<size_t()> count_links;  // LinkTable sets it.
   // Returns false if the frame is malformed.
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
   // A session began, or the health changed. It must not call back into the link.
@@ -47,6 +50,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   bool is_connecting() const override { return monitor_.is_connecting(); }
   proto::ServerCondition get_condition() const override { return peer_condition_; }
   SpaceShortage get_space_shortage() const override { return peer_space_shortage_; }
+  UnreservedWindow& get_unreserved_window() override { return unreserved_window_; }
   uint64_t request_echo(VolumeId volume) override;
   uint64_t get_echoed_number() const override { return echoed_number_; }
   void record_reply(MonotonicTime send_time, Duration round_trip) override {
@@ -112,6 +116,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   ChannelMonitor monitor_;
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
   SpaceShortage peer_space_shortage_ = SpaceShortage::kNone;
+  UnreservedWindow unreserved_window_{context_.runtime};
   int wait_count_ = 0;
   std::weak_ptr<PeerLink> handle_;
   MonotonicTime last_needed_time_;

@@ -9,6 +9,7 @@ namespace buddy {
 
 LinkTable::LinkTable(LinkContext context, const AddressBook& addresses)
     : context_(std::move(context)), addresses_(addresses) {
+  context_.count_links = [this] { return get_link_count(); };
   // The fault may affect idle links too, and a failover is about to choose among them.
   context_.on_impaired = [this] {
     for (const auto& [peer, link] : links_) link->probe_peer();

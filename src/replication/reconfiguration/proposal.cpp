@@ -31,6 +31,8 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeVie
   Store& store = host_.get_store();
   const CopyState* copy = store.find_copy(volume_);
   CHECK(copy == nullptr || copy->promise < get_epoch());
+  if (copy != nullptr && !view.is_reserved(link_->get_peer()))
+    unreserved_flow_.set_bytes_in_flight(copy->tail_bytes);
   store.record_promise(volume_, get_epoch(), link_->get_peer());
   promise_position_ = store.get_position();
   start_sequence_ = choose_start_sequence(*store.find_copy(volume_));
@@ -50,6 +52,7 @@ bool Proposal::try_hold_request(PendingRequest& request) {
 void Proposal::handle_prepare_reply(const PrepareReply& reply) {
   if (step_ != Step::kPreparing) return;
   link_wait_.set_active(false);
+  unreserved_flow_.set_bytes_in_flight(0);
   if (reply.outcome != PrepareOutcome::kAccepted) {
     step_ = reply.outcome == PrepareOutcome::kLongerLog ? Step::kCandidateHasLongerLog
                                                         : Step::kCandidateFailed;

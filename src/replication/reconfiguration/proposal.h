@@ -61,6 +61,7 @@ class Proposal {
   const bool was_link_lagging_;
   const Duration backoff_;  // Added to the deadline on a congested link.
   LinkWait link_wait_{*link_};
+  UnreservedWindow::Flow unreserved_flow_{link_->get_unreserved_window()};
   Step step_ = Step::kPreparing;
   StorePosition promise_position_ = 0;
   StorePosition candidate_position_ = 0;

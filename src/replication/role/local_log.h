@@ -42,7 +42,9 @@ class LocalLog {
         flow_.start_operation(get_scheduled_bytes(entry.kind, entry.block_count));
     if (entry.kind == EntryKind::kDamaged)
       host_.get_damage_tracker().record_damage(volume_, list_damaged_blocks(entry));
+    const uint64_t data_bytes = entry.data.size();
     store_.append_entry(volume_, std::move(entry));
+    if (data_bytes > 0) host_.record_stored_write(volume_, data_bytes);
     unsynced_entries_.push_back({store_.get_position(), std::move(permit)});
     host_.notify_when_durable(volume_);
   }

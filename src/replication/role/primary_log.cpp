@@ -26,6 +26,7 @@ PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& vie
       view_(view),
       epoch_(view.epoch),
       link_(std::move(link)),
+      unreserved_flow_(link_->get_unreserved_window(), on_writable),
       log_(host, volume, std::move(on_writable)),
       joined_session_(joined_session),
       join_request_session_(joined_session),
@@ -75,6 +76,8 @@ bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
   const uint64_t data_bytes = kind == EntryKind::kWrite ? block_count * kBlockBytes : 0;
   const CopyState& copy = get_copy();
   return copy.tail.size() < kMaxTailEntries && copy.tail_bytes + data_bytes <= kMaxTailBytes &&
+         (data_bytes == 0 || view_.is_reserved(link_->get_peer()) ||
+          unreserved_flow_.check_turn(data_bytes)) &&
          log_.check_writable(kind, block_count);
 }
 
@@ -84,6 +87,7 @@ Sequence PrimaryLog::append(LogEntry entry) {
   link_wait_.set_active(true);
   if (is_joined()) send_entry(entry);
   log_.append(std::move(entry));
+  update_unreserved_flow();
   return sequence;
 }
 
@@ -166,6 +170,13 @@ void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {
 // same start_sequence, so a replaced complete member can rejoin without a fill.
 void PrimaryLog::commit_entries() {
   if (view_.is_primary_complete) log_.commit_through(buddy_durable_sequence_);
+  update_unreserved_flow();
+}
+
+void PrimaryLog::update_unreserved_flow() {
+  const bool is_in_flight = buddy_durable_sequence_ < get_copy().get_last_sequence() &&
+                            !view_.is_reserved(link_->get_peer());
+  unreserved_flow_.set_bytes_in_flight(is_in_flight ? get_copy().tail_bytes : 0);
 }
 
 }  // namespace buddy

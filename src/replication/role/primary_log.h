@@ -77,6 +77,7 @@ class PrimaryLog {
   void send_entry(const LogEntry& entry);
   void record_buddy_progress(Sequence durable_sequence);
   void commit_entries();
+  void update_unreserved_flow();
 
   const ReplicaHost& host_;
   Runtime& runtime_;
@@ -85,6 +86,7 @@ class PrimaryLog {
   const Epoch epoch_;
   const std::shared_ptr<PeerLink> link_;
   LinkWait link_wait_{*link_};  // Active while the buddy lacks an entry.
+  UnreservedWindow::Flow unreserved_flow_;
   LocalLog log_;
   uint64_t joined_session_;
   uint64_t join_request_session_;

@@ -1,0 +1,70 @@
+#include "replication/unreserved_window.h"
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulated_world.h"
+
+namespace buddy {
+namespace {
+
+// Flow 0 fills the window, and the others wait in order.
+class UnreservedWindowTest : public testing::Test {
+ protected:
+  UnreservedWindowTest() {
+    for (size_t index = 0; index < flows.size(); ++index) {
+      flows[index].emplace(window, [this, index] { try_send(index); });
+      try_send(index);
+    }
+  }
+
+  void try_send(size_t index) {
+    if (!flows[index]->check_turn(kMaxRequestBytes)) return;
+    flows[index]->set_bytes_in_flight(kMaxRequestBytes);
+    senders.push_back(index);
+  }
+
+  void expect_senders(const std::vector<size_t>& expected) {
+    world.run_for(1ms);
+    EXPECT_EQ(senders, expected);
+  }
+
+  SimulatedWorld world;
+  UnreservedWindow window{world.add_host("server")};
+  std::array<std::optional<UnreservedWindow::Flow>, 3> flows;
+  std::vector<size_t> senders;
+};
+
+TEST_F(UnreservedWindowTest, AcknowledgedFlowWaitsBehindTheOthers) {
+  expect_senders({0});
+  flows[0]->set_bytes_in_flight(0);
+  try_send(0);
+  expect_senders({0, 1});
+  flows[1]->set_bytes_in_flight(0);
+  expect_senders({0, 1, 2});
+  flows[2]->set_bytes_in_flight(0);
+  expect_senders({0, 1, 2, 0});
+}
+
+TEST_F(UnreservedWindowTest, DestroyedFlowsLeaveTheWindowAndTheQueue) {
+  flows[0].reset();
+  flows[1].reset();
+  expect_senders({0, 2});
+}
+
+TEST_F(UnreservedWindowTest, HigherLimitAdmitsWaitingFlows) {
+  window.set_limit(2 * kMaxRequestBytes);
+  expect_senders({0, 1});
+}
+
+TEST_F(UnreservedWindowTest, LimitOfZeroAdmitsAnUnalignedRequest) {
+  window.set_limit(0);
+  for (auto& flow : flows) flow.reset();
+  EXPECT_TRUE(UnreservedWindow::Flow(window).check_turn(kMaxRequestBytes + kBlockBytes));
+}
+
+}  // namespace
+}  // namespace buddy
