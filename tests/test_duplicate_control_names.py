@@ -1,0 +1,94 @@
+"""Two running controllers or etcd members have the same name."""
+
+import contextlib
+import re
+import subprocess
+import time
+
+from etcd_members import (MEMBERS, call_member, find_etcd_leader, get_member_status,
+                          wait_for_control_leader)
+from harness import BUDDY, wait_until
+from known_bugs import check_known_bug, known_bug
+
+
+@contextlib.contextmanager
+def run_process(cluster, role, config):
+    """Runs a process that the topology lacks, and yields the path of its log."""
+    config_path = cluster.directory / f"config/{role}/duplicate.toml"
+    config_path.write_text(config)
+    log_path = cluster.directory / "logs/duplicate.log"
+    with log_path.open("w") as log, subprocess.Popen([BUDDY, role, "--config", config_path],
+                                                     stdout=log, stderr=log) as process:
+        try:
+            yield log_path
+        finally:
+            process.kill()
+
+
+def run_duplicate(cluster, name):
+    """Runs `name` a second time with other ports and data, as a replaced host does."""
+    entry = cluster.get_processes()[name]
+    config = (cluster.directory / f"config/{entry['role']}/{name}.toml").read_text()
+    for port in range(entry["first_port"], entry["last_port"] + 1):
+        config = config.replace(f':{port}"', f':{port + 1000}"')
+    (cluster.directory / "data/duplicate").mkdir(0o700)
+    return run_process(cluster, entry["role"], config.replace(f"data/{name}", "data/duplicate"))
+
+
+def get_member_identifier(cluster, name):
+    return get_member_status(cluster, name)["header"]["member_id"]
+
+
+def list_member_identifiers(cluster, name):
+    return [member["ID"] for member in call_member(cluster, name, "cluster/member/list")["members"]]
+
+
+@known_bug("the launcher removes every member of its name")
+def test_replaced_member_does_not_remove_its_running_successor(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.run("status", "--wait", "120s")
+    identifier = get_member_identifier(cluster, "etcd-1")
+    with run_duplicate(cluster, "etcd-1") as log_path:
+        wait_until(lambda: re.search("etcd_member_starting|another member named etcd-1 runs at",
+                                     log_path.read_text()), "the launcher has decided")
+        with check_known_bug():
+            assert identifier in list_member_identifiers(cluster, "etcd-2")
+        cluster.kill("etcd-1")
+        wait_until(lambda: "etcd_member_starting" in log_path.read_text(), "the duplicate joins")
+
+
+@known_bug("the launcher removes every member of its name")
+def test_renamed_member_does_not_remove_the_running_member_of_its_new_name(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.run("status", "--wait", "120s")
+    cluster.kill("etcd-3")
+    leader = find_etcd_leader(cluster, MEMBERS[:2])
+    follower, = set(MEMBERS[:2]) - {leader}
+    identifier = get_member_identifier(cluster, follower)
+    # The deletion of an earlier [[controller]] entry shifts the default names in the same way.
+    config = (cluster.directory / "config/etcd/etcd-3.toml").read_text()
+    config = config.replace(f'"{follower}"', '"etcd-0"').replace('"etcd-3"', f'"{follower}"')
+    with run_process(cluster, "etcd", config) as log_path:
+        wait_until(lambda: "etcd_member_starting" in log_path.read_text() or
+                   identifier not in list_member_identifiers(cluster, leader),
+                   "the launcher has changed the membership")
+        with check_known_bug():
+            assert identifier in list_member_identifiers(cluster, leader)
+        cluster.run("status", "--wait", "120s")
+        # The third member rejoins two members of one name.
+        cluster.kill(leader)
+        cluster.start(leader)
+        cluster.run("status", "--wait", "120s")
+
+
+@known_bug("a controller takes over at once from a leader of its name", is_intermittent=True)
+def test_controllers_of_one_name_do_not_keep_deposing_each_other(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.run("status", "--wait", "120s")
+    with run_duplicate(cluster, cluster.get_status()["control"]["leader"]) as log_path:
+        wait_until(lambda: "daemon_started" in log_path.read_text(), "the duplicate has started")
+        time.sleep(4)
+        # One takeover at the start, and on a busy machine one per idle timeout of 1.5 s.
+        with check_known_bug():
+            assert log_path.read_text().count("leadership_acquired") <= 4
+        wait_for_control_leader(cluster)
