@@ -5,10 +5,12 @@ import re
 import subprocess
 import time
 
-from etcd_members import (MEMBERS, call_member, find_etcd_leader, get_member_status,
+from etcd_members import (MEMBERS, call_member, find_etcd_leader, get_member_status, read_log,
                           wait_for_control_leader)
-from harness import BUDDY, wait_until
+from harness import BUDDY, REPOSITORY, run_buddy, wait_until
 from known_bugs import check_known_bug, known_bug
+
+DUPLICATE_PORT_OFFSET = 1000
 
 
 @contextlib.contextmanager
@@ -30,7 +32,7 @@ def run_duplicate(cluster, name):
     entry = cluster.get_processes()[name]
     config = (cluster.directory / f"config/{entry['role']}/{name}.toml").read_text()
     for port in range(entry["first_port"], entry["last_port"] + 1):
-        config = config.replace(f':{port}"', f':{port + 1000}"')
+        config = config.replace(f':{port}"', f':{port + DUPLICATE_PORT_OFFSET}"')
     (cluster.directory / "data/duplicate").mkdir(0o700)
     return run_process(cluster, entry["role"], config.replace(f"data/{name}", "data/duplicate"))
 
@@ -43,7 +45,6 @@ def list_member_identifiers(cluster, name):
     return [member["ID"] for member in call_member(cluster, name, "cluster/member/list")["members"]]
 
 
-@known_bug("the launcher removes every member of its name")
 def test_replaced_member_does_not_remove_its_running_successor(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.run("status", "--wait", "120s")
@@ -51,13 +52,11 @@ def test_replaced_member_does_not_remove_its_running_successor(create_cluster):
     with run_duplicate(cluster, "etcd-1") as log_path:
         wait_until(lambda: re.search("etcd_member_starting|another member named etcd-1 runs at",
                                      log_path.read_text()), "the launcher has decided")
-        with check_known_bug():
-            assert identifier in list_member_identifiers(cluster, "etcd-2")
+        assert identifier in list_member_identifiers(cluster, "etcd-2")
         cluster.kill("etcd-1")
         wait_until(lambda: "etcd_member_starting" in log_path.read_text(), "the duplicate joins")
 
 
-@known_bug("the launcher removes every member of its name")
 def test_renamed_member_does_not_remove_the_running_member_of_its_new_name(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.run("status", "--wait", "120s")
@@ -72,8 +71,7 @@ def test_renamed_member_does_not_remove_the_running_member_of_its_new_name(creat
         wait_until(lambda: "etcd_member_starting" in log_path.read_text() or
                    identifier not in list_member_identifiers(cluster, leader),
                    "the launcher has changed the membership")
-        with check_known_bug():
-            assert identifier in list_member_identifiers(cluster, leader)
+        assert identifier in list_member_identifiers(cluster, leader)
         cluster.run("status", "--wait", "120s")
         # The third member rejoins two members of one name.
         cluster.kill(leader)
@@ -81,7 +79,6 @@ def test_renamed_member_does_not_remove_the_running_member_of_its_new_name(creat
         cluster.run("status", "--wait", "120s")
 
 
-@known_bug("a controller takes over at once from a leader of its name", is_intermittent=True)
 def test_controllers_of_one_name_do_not_keep_deposing_each_other(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.run("status", "--wait", "120s")
@@ -89,6 +86,38 @@ def test_controllers_of_one_name_do_not_keep_deposing_each_other(create_cluster)
         wait_until(lambda: "daemon_started" in log_path.read_text(), "the duplicate has started")
         time.sleep(4)
         # One takeover at the start, and on a busy machine one per idle timeout of 1.5 s.
-        with check_known_bug():
-            assert log_path.read_text().count("leadership_acquired") <= 4
+        assert log_path.read_text().count("leadership_acquired") <= 4
         wait_for_control_leader(cluster)
+
+
+@known_bug("nothing tells a replaced host from its successor", is_intermittent=True)
+def test_successor_rejoins_while_the_replaced_host_runs(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.run("status", "--wait", "120s")
+    cluster.kill("etcd-1")
+    client_port = cluster.get_processes()["etcd-1"]["first_port"] + DUPLICATE_PORT_OFFSET
+    with run_duplicate(cluster, "etcd-1"):
+        wait_until(lambda: all(f":{client_port}" in
+                               str(call_member(cluster, name, "cluster/member/list"))
+                               for name in MEMBERS[1:]), "the replaced host has joined")
+        log_offset = len(read_log(cluster, "etcd-1"))
+        cluster.start("etcd-1")
+        decision = wait_until(lambda: re.search("etcd_member_starting|another member named",
+                                                read_log(cluster, "etcd-1")[log_offset:]),
+                              "the launcher has decided")
+        with check_known_bug():
+            assert decision[0] == "etcd_member_starting"
+
+
+@known_bug("default names are numbered across hosts")
+def test_init_does_not_rename_the_member_of_a_remaining_host(scratch_directory):
+    path = scratch_directory / "topology.toml"
+    output_directory = scratch_directory / "output"
+    topology = (REPOSITORY / "packaging/topology.toml").read_text()
+    path.write_text(topology)
+    run_buddy("init", path, "--output", output_directory)
+    member_paths = set(output_directory.rglob("etcd/*.toml"))
+    path.write_text(re.sub(r"(?m)^\[\[controller\]\][^[]*", "", topology, count=2))
+    run_buddy("init", path, "--output", output_directory, check=False)
+    with check_known_bug():
+        assert set(output_directory.rglob("etcd/*.toml")) <= member_paths

@@ -1,5 +1,7 @@
 #include "control/log/replicated_log.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "common/log.h"
 #include "control/restore/restored_cluster.h"
@@ -197,6 +199,11 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
   if (!changes) return tl::unexpected(changes.error());
   const ClusterState& state = get_state();
   leader_disk_count_ = record.reachable_disk_count();
+  if (record.has_takeover()) {
+    is_leader_duplicate_ = record.takeover().leader_name() == options_.name &&
+                           last_led_term_ != 0 && record.term() > last_led_term_ &&
+                           std::ranges::count(takeover_nonces_, record.takeover().nonce()) == 0;
+  }
   // Takeovers that are replayed from the past say nothing about the present.
   const bool is_takeover = record.has_takeover() && state.term > get_highest_seen_term();
   takeover_policy_.record_append(runtime_.get_time(), is_takeover, state.volumes.size());
@@ -228,7 +235,8 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
     return false;
   }
   const bool has_no_other_leader =
-      state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
+      state.log_index == 0 ? options_.index == 0
+                           : state.leader_name == options_.name && !is_leader_duplicate_;
   return has_no_other_leader ||
          takeover_policy_.should_take_over(read_start_time, summarize_heartbeats());
 }
@@ -265,6 +273,7 @@ void ReplicatedLog::take_over(bool is_truncated) {
   RecordQueue::QueuedRecord queued;
   queued.record.mutable_takeover()->set_leader_name(options_.name);
   queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());
+  takeover_nonces_.push_back(queued.record.takeover().nonce());
   uint64_t term = std::max({state.term, state.restored_term, get_highest_seen_term()}) + 1;
   const bool is_discarded =
       std::exchange(should_discard_cluster_, false) && state.disks_by_index.empty();
@@ -355,6 +364,8 @@ void ReplicatedLog::finish_append() {
   if (state.term <= state.restored_term) return step_down("the restored state needs a higher term");
 
   if (!std::exchange(is_leader_, true)) {
+    last_led_term_ = state.term;
+    takeover_nonces_.clear();
     takeover_policy_.record_leadership(runtime_.get_time());
     queue_.reset(state.log_index + 1);
     heartbeat_timer_->start(kLogPollInterval);

@@ -120,6 +120,11 @@ class ReplicatedLog {
   PositionFile position_file_;
 
   bool is_leader_ = false;
+  // The last term that this process led, and the nonces of its takeover attempts since then.
+  uint64_t last_led_term_ = 0;
+  std::vector<uint64_t> takeover_nonces_;
+  // Another process with this controller's name began the current term, after `last_led_term_`.
+  bool is_leader_duplicate_ = false;
   bool is_rolled_back_ = false;
   bool should_discard_cluster_ = false;
   // The last read was slow, and reached the head. A takeover then replaces the next read, because

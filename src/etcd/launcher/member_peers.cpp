@@ -116,9 +116,7 @@ Result<std::vector<ListedMember>> MemberPeers::list_other_members() {
   // The list also has the members that have moved or joined since this configuration was written.
   auto members = call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
   RETURN_IF_ERROR(members);
-  std::erase_if(*members, [&](const ListedMember& member) {
-    return member.name == self_.name || has_own_address(member);
-  });
+  std::erase_if(*members, [&](const ListedMember& member) { return is_own_identity(member); });
   return members;
 }
 
@@ -170,7 +168,13 @@ Result<> MemberPeers::remove_old_identity() {
       call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
   if (!members) return tl::unexpected(members.error());
   for (const ListedMember& member : *members) {
-    if (member.name != self_.name && !has_own_address(member)) continue;
+    if (!is_own_identity(member)) continue;
+    if (is_identity_running(member)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "another member named {} runs at {}: disable the units of the replaced "
+                        "host, or correct etcd.name",
+                        member.name, member.client_address);
+    }
     RETURN_IF_ERROR(change_member(*cluster_client_, "remove", member));
   }
   return {};
@@ -190,8 +194,11 @@ Result<std::vector<EtcdMember>> MemberPeers::add_new_identity() {
   for (const ListedMember& member : *listed) {
     const bool is_self = has_own_address(member);
     if (is_self) wait_until_peers_list(member.identifier);
+    // etcd would merge the entries of one name into one member.
+    const bool is_name_unique = !member.name.empty() && member.name != self_.name &&
+                                std::ranges::count(*listed, member.name, &ListedMember::name) == 1;
     const std::string peer_name =
-        member.name.empty() ? fmt::format("{:x}", member.identifier) : member.name;
+        is_name_unique ? member.name : fmt::format("{:x}", member.identifier);
     for (const std::string& address : member.peer_addresses) {
       members.push_back({is_self ? self_.name : peer_name, address});
     }
@@ -251,6 +258,23 @@ Result<HttpsResponse> MemberPeers::send_probe(Peer& peer, const std::string& tar
 
 bool MemberPeers::has_own_address(const ListedMember& member) const {
   return std::ranges::count(member.peer_addresses, self_.peer_address) > 0;
+}
+
+// Default names shift when an entry is deleted, so the configured address takes precedence.
+bool MemberPeers::is_own_identity(const ListedMember& member) const {
+  if (has_own_address(member)) return true;
+  return member.name == self_.name && std::ranges::none_of(peers_, [&](const Peer& peer) {
+           return std::ranges::count(member.peer_addresses, peer.member.peer_address) > 0;
+         });
+}
+
+// Compares the identifier, because another member may have taken over the listed address.
+bool MemberPeers::is_identity_running(const ListedMember& member) const {
+  if (member.client_address.empty()) return false;
+  const auto client = HttpsClient::create(tls_, {member.client_address});
+  if (!client) return false;
+  const Result<MemberStatus> status = fetch_member_status(**client, get_health_timing());
+  return status && status->identifier == member.identifier;
 }
 
 // A joining etcd takes its identity from the first peer that answers, and exits if that peer has

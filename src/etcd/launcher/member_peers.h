@@ -32,7 +32,8 @@ class MemberPeers {
   // Fails while another member is a learner, because etcd permits only one. Removes a learner
   // whose etcd does not run after a timeout.
   Result<> check_no_other_learner();
-  // Removes every member that has this one's name or peer address.
+  // Removes every member that has this one's peer address, or its name at an address of no
+  // configured peer. Fails while the etcd of such a member answers.
   Result<> remove_old_identity();
   // Adds this member under a new identity. Returns one entry per peer address of each member.
   // The identity is a learner if the others might otherwise need its vote to commit.
@@ -58,6 +59,8 @@ class MemberPeers {
   Result<std::vector<ListedMember>> list_other_members();
   bool is_etcd_running(const ListedMember& member);
   bool has_own_address(const ListedMember& member) const;
+  bool is_own_identity(const ListedMember& member) const;
+  bool is_identity_running(const ListedMember& member) const;
   void wait_until_peers_list(uint64_t identifier);
 
   EtcdMember self_;
