@@ -13,6 +13,6 @@ write, then takes the window again.
 the writes for good.
 
 **A wrong test.** The simulated one also restarted both members, 0.6 s after a disk had become full that had not yet allocated its
-reserve for tails. So it failed because the pair never resumed. It has no restart now.
+reserve for tails. So it failed because the pair never resumed. With that corrected, it passed even without the fix, so it was removed.
 
-**Tests.** `FullBuddyLoadTest.ReadOvertakesWritesThatFailForSpace` and `test_volume_with_a_full_buddy_serves_after_a_restart`.
+**Test.** `test_volume_with_a_full_buddy_serves_after_a_restart`.

@@ -14,4 +14,4 @@ An expiring minimum was not built, because under an overload it includes the que
 
 **Left.** Behind a varying queue of over 200 ms, a flow still keeps only 16 KiB/s. That link has no capacity to spare.
 
-**Tests.** `RecopyLimitTest.ReplayBehindALongQueueMeetsItsDeadline`, `BackgroundWindowTest.FloorAboveTheCapacityKeepsTheQueueOfALongerPathBounded`.
+**Tests.** `QueuedReplayTest.ReplayBehindALongQueueMeetsItsDeadline`, `BackgroundWindowTest.FloorAboveTheCapacityKeepsTheQueueOfALongerPathBounded`.

@@ -73,18 +73,6 @@ class FullBuddyLoadTest : public ScenarioTest {
   }
 };
 
-TEST_F(FullBuddyLoadTest, ReadOvertakesWritesThatFailForSpace) {
-  start_servers(4 * kTiB, kGiB);
-  set_disk_conditions(*old_buddy, {.is_full = true});
-  submit_writes(volume, 24 * kMiB);
-  cluster->run_for(5s);
-  const Duration start_time = cluster->get_world().get_time();
-  const Result<> read =
-      cluster->execute_io(volume, VolumeHistory::Kind::kRead, 0, kSectorsPerBlock);
-  ASSERT_TRUE(read) << read.error().message;
-  EXPECT_LT(cluster->get_world().get_time() - start_time, 5s);
-}
-
 TEST_F(FullBuddyLoadTest, RestartedPairStoresTheTailsOfManyVolumes) {
   // The capacity limits the reserve for tails to 32 MiB.
   start_servers(256 * kMiB, 5 * kMiB);

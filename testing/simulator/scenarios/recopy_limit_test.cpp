@@ -107,23 +107,42 @@ TEST_F(RecopyLimitTest, CloneResumesItsCopyAfterAFailover) {
   EXPECT_LE(cluster->get_fill_bytes(), 2 * kPrefilledBytes * 11 / 10);
 }
 
-TEST_F(RecopyLimitTest, ReplayBehindALongQueueMeetsItsDeadline) {
-  constexpr Duration kOutage = 45s;
-  ClusterOptions options = make_options();
-  options.settings.set_server_bytes_per_second(100 * kMiB);
-  start_cluster(options);
-  replace_buddy();
-  for (uint64_t index = 0; index < 8; ++index)
-    ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
-  cluster->run_for(kOutage);
-  get_network().heal_partitions();
-  const Duration start_time = cluster->get_world().get_time();
-  ASSERT_TRUE(wait_for_fill_bytes(16 * kBlockBytes));
-  for (const SimulatedServer& server : cluster->get_servers()) {
-    get_network().get_link(server.get_host(), old_buddy->get_host()).conditions = {250ms, 250ms};
+class QueuedReplayTest : public RecopyLimitTest {
+ protected:
+  static constexpr Duration kOutage = 45s;
+
+  // Sets replay_duration_. The delay of the links to the target rises to between these two values.
+  void run_replay(Duration minimum_delay, Duration maximum_delay) {
+    ClusterOptions options = make_options();
+    options.settings.set_server_bytes_per_second(100 * kMiB);
+    start_cluster(options);
+    replace_buddy();
+    for (uint64_t index = 0; index < 8; ++index)
+      ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
+    cluster->run_for(kOutage);
+    get_network().heal_partitions();
+    const Duration start_time = cluster->get_world().get_time();
+    ASSERT_TRUE(wait_for_fill_bytes(16 * kBlockBytes));
+    for (const SimulatedServer& server : cluster->get_servers()) {
+      get_network().get_link(server.get_host(), old_buddy->get_host()).conditions = {minimum_delay,
+                                                                                     maximum_delay};
+    }
+    ASSERT_TRUE(wait_until_synchronized(20min));
+    replay_duration_ = cluster->get_world().get_time() - start_time;
   }
-  ASSERT_TRUE(wait_until_synchronized(20min));
-  EXPECT_LE((cluster->get_world().get_time() - start_time) / 1s, kOutage / 1s);
+
+  Duration replay_duration_{};
+};
+
+TEST_F(QueuedReplayTest, ReplayBehindALongQueueMeetsItsDeadline) {
+  ASSERT_NO_FATAL_FAILURE(run_replay(250ms, 250ms));
+  EXPECT_LE(replay_duration_ / 1s, kOutage / 1s);
+}
+
+TEST_F(QueuedReplayTest, ReplayBehindAVaryingQueueMeetsItsDeadline) {
+  ASSERT_NO_FATAL_FAILURE(run_replay(220ms, 320ms));
+  check_known_miss(replay_duration_ / 1s, kOutage / 1s, 14,
+                   "the replay keeps only its minimum rate");
 }
 
 }  // namespace
