@@ -7,6 +7,10 @@
 | Another client took the volume while the moved guest only read | Its new session attached only at a write | The gateway sets `kMovedOwnerFlag` while that session is connected, and the primary counts it as a writer |
 | A repeated permit outlived the handover of a moved source, and a second VM with its tag fenced it | Two checks knew only the attached holder | Both count the moved one too |
 
+At first, a destination that kept the tag counted as a moved source too, so the next migration's permit only renewed its own
+(`test_second_permit_survives_the_first_write_of_the_first_destination`). And a new primary did not await the moved guest before it admitted
+its tag again (`test_second_guest_with_the_tag_cannot_write_after_a_failover`). The gateway where the tag last wrote still admits it.
+
 **Undone.** A source that moves under a permit gets a standby's claim, so its write gives the destination `EPERM`. A fix guessed that the
 owner's tag is the source if the holder is disconnected and another standby exists. The model that tested this change showed that any reader
 made the guess wrong for a destination that keeps the tag. The permit then survived, and a third VM fenced the migrated guest

@@ -76,7 +76,6 @@ def test_guest_migrates_back_to_the_gateway_of_its_killed_source(cluster, gatewa
         assert has_destination_written
 
 
-@known_bug("the first destination counts as the holder, so the next permit only renews its own")
 def test_second_permit_survives_the_first_write_of_the_first_destination(cluster, gateways):
     with start_qemu(gateways[0], export_name=EXPORT_NAME) as source:
         assert source.write(0x11)
@@ -85,8 +84,7 @@ def test_second_permit_survives_the_first_write_of_the_first_destination(cluster
             source.send("quit")
             wait_until_detached(cluster, gateways[0])
             has_destination_written = migrate_during_first_write(cluster, guest, gateways[2])
-    with check_known_bug():
-        assert has_destination_written
+    assert has_destination_written
 
 
 @known_bug("the first gateway resumes the tag's broken session without a check for other writers")
@@ -97,11 +95,8 @@ def test_second_guest_with_the_tag_cannot_write_through_the_first_gateway(gatewa
         assert not has_other_written
 
 
-@known_bug("a new primary does not await the moved guest before it grants a claim to its tag",
-           is_intermittent=True)
 @pytest.mark.usefixtures("moved_guest")
 def test_second_guest_with_the_tag_cannot_write_after_a_failover(cluster, gateways):
     cluster.kill(cluster.get_volume("disk")["primary"])
     has_other_written = try_write(gateways[2].get_uri(EXPORT_NAME), 0xaa)
-    with check_known_bug():
-        assert not has_other_written
+    assert not has_other_written

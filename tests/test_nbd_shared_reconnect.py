@@ -8,7 +8,6 @@ import nbd
 
 from gateways import Gateway
 from harness import SECTOR
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from promises.private_network import ROUTER_ADDRESS, apply_rules, run_tool
 
@@ -21,7 +20,6 @@ def connect_as_remote_client(gateway):
     return handle
 
 
-@known_bug("the abandoned connection shares the reconnect's claim, so nothing closes it")
 @in_private_namespaces
 def test_delayed_write_never_reverts_a_newer_one_on_a_shared_export(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -44,5 +42,4 @@ def test_delayed_write_never_reverts_a_newer_one_on_a_shared_export(create_clust
             with contextlib.suppress(ConnectionResetError):
                 connection.recv(1)
         data = reconnected.pread(len(new_data), 0)
-    with check_known_bug():
-        assert data == new_data
+    assert data == new_data

@@ -228,9 +228,8 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
     if (match != Match::kNone || session->record.role == SessionRole::kWriter ||
         session->record.continues_last_writer) {
       const Duration waited = runtime_.get_time() - opening.start_time;
-      is_decided &= close_dead_connections(
-          *session, waited,
-          /*may_close_silent=*/match == Match::kCertain && !opening.record.tag.empty());
+      is_decided &= close_dead_connections(*session, waited,
+                                           /*may_close_silent=*/match == Match::kCertain);
       session->may_be_superseded |= match == Match::kPossible && !session->sockets.empty() &&
                                     !has_live_connection(*session, waited);
     }

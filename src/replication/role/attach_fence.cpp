@@ -642,7 +642,8 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   const bool is_rollback = request.client == ClientId{};
   const bool is_owner = is_owner_request(request);
   // The owner's earlier sessions may attach, but a tag gets no further connection.
-  if (is_owner && !is_tag_claim_request(request)) writers.clear();
+  const bool ignores_moved_owner = is_owner && !is_tag_claim_request(request);
+  if (ignores_moved_owner) writers.clear();
   for (const auto& [client, user] : users_) {
     if (!is_user_present(client, user)) continue;
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
@@ -655,7 +656,8 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   bool may_be_alive =
       is_discovering_clients() &&
       (!writers.empty() || newest_.last_owner > newest_.owner ||
-       (!is_owner && ClientTable(newest_.client_records).has_moved_owner(newest_.owner)));
+       (!ignores_moved_owner && ClientTable(newest_.client_records)
+                                    .has_moved_owner(newest_.owner, /*includes_standbys=*/true)));
   for (const ClientId writer : writers) {
     const ClientPresence presence = clients_.probe_client(writer);
     if (presence == ClientPresence::kConnected) {
@@ -714,7 +716,11 @@ bool AttachFence::has_permit() const {
 }
 
 bool AttachFence::has_connected_holder() const {
-  std::vector<ClientId> clients = list_moved_owner_clients();
+  std::vector<ClientId> clients;
+  // A destination that keeps the owner's tag is no source of the pending permit.
+  if (ClientTable(newest_.client_records)
+          .has_moved_owner(newest_.owner, /*includes_standbys=*/false))
+    clients = list_moved_owner_clients();
   if (newest_.client != ClientId{}) clients.push_back(newest_.client);
   return std::ranges::any_of(clients, [this](ClientId client) { return may_be_connected(client); });
 }

@@ -64,10 +64,11 @@ bool ClientTable::has_possible_writer(uint64_t volume_owner) const {
   });
 }
 
-bool ClientTable::has_moved_owner(uint64_t volume_owner) const {
+bool ClientTable::has_moved_owner(uint64_t volume_owner, bool includes_standbys) const {
   const std::optional<ClientKey> key = find_client_key(volume_owner);
   return std::ranges::any_of(records_, [&](const ClientRecord& record) {
     return record.key == key && record.claim.owner != volume_owner &&
+           (includes_standbys || !record.claim.is_under_permit()) &&
            may_write(record, volume_owner);
   });
 }

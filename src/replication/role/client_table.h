@@ -26,7 +26,7 @@ class ClientTable {
   // `volume_owner` is Attachment::owner, here and below.
   bool has_possible_writer(uint64_t volume_owner) const;
   // Whether the owner's tag or process has a later session, which may write.
-  bool has_moved_owner(uint64_t volume_owner) const;
+  bool has_moved_owner(uint64_t volume_owner, bool includes_standbys) const;
 
   // Inserts, changes or removes the session's record, as its state says.
   void update_record(const ClientRecord& update, uint64_t volume_owner);
