@@ -2,13 +2,10 @@
 
 from control_plane import destroy_control_plane, restore_control_plane
 from harness import MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 
 
-@known_bug("the primary does not forward a new size to a buddy that reaches no controller",
-           is_intermittent=True)
 @in_private_namespaces
 def test_restore_keeps_a_resize_with_acknowledged_writes(create_cluster, scratch_directory):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
@@ -31,5 +28,4 @@ def test_restore_keeps_a_resize_with_acknowledged_writes(create_cluster, scratch
                    f"{command} succeeds")
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
     size_bytes = cluster.get_volume("disk")["size_bytes"]
-    with check_known_bug():
-        assert size_bytes == 8 * MIB
+    assert size_bytes == 8 * MIB

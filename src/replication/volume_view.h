@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "common/identifiers.h"
@@ -11,10 +12,10 @@ namespace buddy {
 
 // This server's latest knowledge of the controller's record of a volume.
 struct VolumeView {
-  // The epoch and the lineage's revision.
-  using Version = std::pair<Epoch, uint64_t>;
+  // The epoch, the lineage's revision and the size.
+  using Version = std::tuple<Epoch, uint64_t, uint64_t>;
 
-  Version get_version() const { return {epoch, get_lineage().revision()}; }
+  Version get_version() const { return {epoch, get_lineage().revision(), size_bytes}; }
   Epoch epoch{};
   DiskId primary{};
   DiskId buddy{};

@@ -102,9 +102,9 @@ struct AppendReply {
   DiskAdvice advice;
 };
 
-// Precedes the first Append of each link session, because the controller's view may reach the buddy
-// later or never. It is also repeated while a change of the lineage stays unreplicated. The payload
-// is the primary's serialized VolumeView.
+// Precedes the first Append of each link session and of each size, because the controller's view
+// may reach the buddy later or never. It is also repeated while a change of the lineage stays
+// unreplicated. The payload is the primary's serialized VolumeView.
 struct ForwardedView {
   static constexpr FrameType kType = FrameType::kForwardedView;
   VolumeId volume{};

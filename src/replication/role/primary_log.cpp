@@ -149,8 +149,8 @@ void PrimaryLog::forward_unreplicated_view() {
 }
 
 void PrimaryLog::send_entry(const LogEntry& entry) {
-  if (std::exchange(view_session_, joined_session_) != joined_session_ &&
-      !is_bug_seeded("view_is_not_forwarded")) {
+  const std::pair state(joined_session_, view_.size_bytes);
+  if (std::exchange(forwarded_state_, state) != state && !is_bug_seeded("view_is_not_forwarded")) {
     forward_view();
   }
   sent_watermark_ = get_copy().watermark;

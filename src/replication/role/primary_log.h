@@ -90,7 +90,8 @@ class PrimaryLog {
   LocalLog log_;
   uint64_t joined_session_;
   uint64_t join_request_session_;
-  uint64_t view_session_ = 0;  // The last one with a ForwardedView.
+  // The link session and the volume's size at the last ForwardedView that preceded an entry.
+  std::pair<uint64_t, uint64_t> forwarded_state_;
   // Set while the lineage has an unreplicated change.
   std::optional<MonotonicTime> next_forward_time_;
   Sequence buddy_durable_sequence_;
