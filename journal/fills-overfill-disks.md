@@ -32,3 +32,7 @@ A stopped fill's blocks stay until its copy is released. If that copy holds late
 
 `test_fill_after_a_lost_temporary_buddy_fills_no_disk`, `test_replay_of_grown_snapshots_fills_no_disk` and
 `PlannerTest.UrgentFillUsesTheSpareSpaceOfOnlyOneDisk`.
+
+The model that tested this change showed that the rule for grown snapshots also excluded volumes with nothing to replay, so a 3 s
+restart left them degraded. A replay within an equal share of the unused space now proceeds
+(`test_volumes_with_snapshots_rejoin_a_mostly_empty_server`).

@@ -12,7 +12,6 @@ def create_trimmed_volume(cluster, name, size_mib, *members):
             handle.trim(MIB, index * MIB)
 
 
-@known_bug("no volume with snapshots rejoins a disk whose reservations exceed its capacity")
 def test_volumes_with_snapshots_rejoin_a_mostly_empty_server(create_cluster):
     cluster = create_cluster("--servers", 3, *CLUSTER_OPTIONS)
     names = [f"disk{index}" for index in range(4)]
@@ -33,8 +32,7 @@ def test_volumes_with_snapshots_rejoin_a_mostly_empty_server(create_cluster):
     wait_until(is_overcommitted, "the reservations of server-2 reach its capacity")
     cluster.start("server-2")
     result = cluster.run("status", "--wait", TIMEOUT_SECONDS, check=False)
-    with check_known_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @known_bug("a rollback's admission counts the whole reservation of a degraded volume")

@@ -7,6 +7,7 @@
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
 #include "rpc/lineage.h"
+#include "rpc/space_limits.h"
 
 namespace buddy {
 namespace {
@@ -83,11 +84,18 @@ class VolumePlanner {
 
   // An absent disk cannot limit the growth of snapshots, so its reservations can exceed its
   // capacity. The volumes that caused this leave the space to the others, unless the copy on `disk`
-  // lacks data that has no second copy.
+  // lacks little, or data that has no second copy.
   bool has_outgrown_disk(DiskId disk) const {
     const Disk& record = *context_.get_state().disks.find(disk);
-    return record.reserved_bytes >= record.capacity_bytes &&
-           volume_.get_lineage().held_bytes() > 0 && get_single_copy_ranges(disk).empty();
+    if (record.reserved_bytes < record.capacity_bytes || volume_.get_lineage().held_bytes() == 0)
+      return false;
+    // Replays within these shares fit together.
+    const uint64_t free_bytes =
+        subtract_saturating(record.capacity_bytes / 100 * kMaxClaimedPercent,
+                            context_.get_disk_status(disk).used_bytes);
+    const uint64_t share_bytes = free_bytes / std::max<size_t>(record.volumes.size(), 1);
+    return sizes_.estimate_missing_bytes(volume_, disk) > share_bytes &&
+           get_single_copy_ranges(disk).empty();
   }
 
   bool lacks_spare_space(DiskId disk) const {
