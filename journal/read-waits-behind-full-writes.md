@@ -9,8 +9,8 @@ failed, about 3 s per MiB.
 **Cause.** The primary holds each write for 3 s. Its attempt fills the client's window for 1 s, and the oldest ready request, the next
 write, then takes the window again.
 
-**Fix.** For 3 s after each `ENOSPC`, the client sends other requests first. Doing so until a write succeeds could starve
-the writes for good.
+**Open, after a failed attempt.** For 3 s after each `ENOSPC`, the client sent other requests first. The test passed twice, and then
+timed out again while the writes failed at the old pace. So the read waits elsewhere too, perhaps in the gateway's input. The change was undone.
 
 **A wrong test.** The simulated one also restarted both members, 0.6 s after a disk had become full that had not yet allocated its
 reserve for tails. So it failed because the pair never resumed. With that corrected, it passed even without the fix, so it was removed.

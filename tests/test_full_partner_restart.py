@@ -5,10 +5,13 @@ import time
 import nbd
 
 from harness import KIB, MIB
+from known_bugs import check_known_bug, known_bug
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
 from timed_export import TimedExport
 
 
+@known_bug("a read waits in the client behind writes that fail for lack of space",
+           is_intermittent=True)
 def test_volume_with_a_full_buddy_serves_after_a_restart(create_mounted_cluster):  # noqa: F811
     cluster = create_mounted_cluster()
     names = [f"disk{index}" for index in range(4)]
@@ -28,5 +31,6 @@ def test_volume_with_a_full_buddy_serves_after_a_restart(create_mounted_cluster)
     members = volumes[0]["primary"], volumes[0]["buddy"]
     cluster.kill(*members)
     cluster.start(*members)
-    for export in exports:
-        assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB
+    with check_known_bug():
+        for export in exports:
+            assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB

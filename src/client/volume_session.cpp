@@ -281,10 +281,6 @@ void VolumeSession::start_ticks() {
   schedule_tick(*context_.session_timer);
 }
 
-bool VolumeSession::are_writes_failing() const {
-  return no_space_time_ && context_.runtime.get_time() < *no_space_time_ + kServerHoldTimeout;
-}
-
 bool VolumeSession::can_add_part() const {
   return parts_.size() < kMaxRequestsInFlight &&
          bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight;
@@ -293,7 +289,7 @@ bool VolumeSession::can_add_part() const {
 void VolumeSession::start_ready_parts() {
   if (is_resend_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   resume_deferred_parts();
-  queue_.set_extended_admission(!deferred_parts_.empty() || are_writes_failing());
+  queue_.set_extended_admission(!deferred_parts_.empty());
   while (queue_.has_ready_part() && can_add_part()) {
     const std::optional<size_t> index = find_sendable_request();
     if (!index) return;
@@ -330,12 +326,6 @@ std::optional<size_t> VolumeSession::find_sendable_request() {
         requests, [](RequestList::iterator request) { return !request->has_range(); });
     if (control == requests.end() || !check_window(**control)) return std::nullopt;
     return control - requests.begin();
-  }
-  if (are_writes_failing()) {
-    const auto other = std::ranges::find_if(requests, [](RequestList::iterator request) {
-      return request->operation != Operation::kWrite && !request->awaits_space;
-    });
-    if (other != requests.end() && check_window(**other)) return other - requests.begin();
   }
   const auto first = std::ranges::find(requests, false, &VolumeRequest::awaits_space);
   if (first != requests.end() && check_window(**first)) return first - requests.begin();
@@ -523,7 +513,6 @@ void VolumeSession::requeue_claim(PartIterator part) {
 
 void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {
   Error error = make_reply_error(name_, part, status);
-  if (status == ReplyStatus::kNoSpace) no_space_time_ = context_.runtime.get_time();
   // The primary still counts the standby as a user, so the session must stay able to detach.
   if (part.operation == Operation::kAttach && attach_.is_standby()) return fail_attach(error);
   const bool is_lost = status == ReplyStatus::kFenced || part.operation == Operation::kAttach ||

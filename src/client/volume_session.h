@@ -91,8 +91,6 @@ class VolumeSession final : public ServerLink::User,
   void enqueue(VolumeRequest request, Duration timeout);
   void start_ticks();
   void start_ready_parts();
-  // The primary holds each write before it fails it for lack of space, so other requests go first.
-  bool are_writes_failing() const;
   bool can_add_part() const;
   std::optional<size_t> find_sendable_request();
   bool check_window(const VolumeRequest& request);
@@ -142,7 +140,6 @@ class VolumeSession final : public ServerLink::User,
 
   AttachState attach_;
   MonotonicTime next_contest_report_time_{};
-  std::optional<MonotonicTime> no_space_time_;  // Of the last reply with kNoSpace.
   uint64_t connection_number_;
   // A standby has queued the attach that precedes its first write.
   bool is_taking_over_ = false;
