@@ -12,7 +12,8 @@ waits while the etcd of its previous identity answers with that identity's ident
 the normal timeouts to a later takeover under its name whose nonce is not its own.
 
 Waiting in the first case too was rejected on paper: the renamed member would stay down, and the procedure's next
-restart would lose the quorum.
+restart would lose the quorum. A first version checked only just before the removal. If the successor led etcd, the
+launcher then waited with the wrong reason, "it cannot reach etcd's leader".
 
 **Not fixed.** Nothing tells a replaced host from its successor, so whichever runs keeps the membership. `buddy init`
 still renames the entries after a deleted one, so docs/etcd.md has the operator set their names.

@@ -5,6 +5,8 @@ import re
 import subprocess
 import time
 
+import pytest
+
 from etcd_members import (MEMBERS, call_member, find_etcd_leader, get_member_status, read_log,
                           wait_for_control_leader)
 from harness import BUDDY, REPOSITORY, run_buddy, wait_until
@@ -45,15 +47,18 @@ def list_member_identifiers(cluster, name):
     return [member["ID"] for member in call_member(cluster, name, "cluster/member/list")["members"]]
 
 
-def test_replaced_member_does_not_remove_its_running_successor(create_cluster):
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_replaced_member_does_not_remove_its_running_successor(create_cluster, is_leader):
     cluster = create_cluster("--servers", 2)
     cluster.run("status", "--wait", "120s")
-    identifier = get_member_identifier(cluster, "etcd-1")
-    with run_duplicate(cluster, "etcd-1") as log_path:
-        wait_until(lambda: re.search("etcd_member_starting|another member named etcd-1 runs at",
+    leader = find_etcd_leader(cluster)
+    name = leader if is_leader else MEMBERS[MEMBERS.index(leader) - 1]
+    identifier = get_member_identifier(cluster, name)
+    with run_duplicate(cluster, name) as log_path:
+        wait_until(lambda: re.search(f"etcd_member_starting|another member named {name} runs at",
                                      log_path.read_text()), "the launcher has decided")
-        assert identifier in list_member_identifiers(cluster, "etcd-2")
-        cluster.kill("etcd-1")
+        assert identifier in list_member_identifiers(cluster, MEMBERS[MEMBERS.index(name) - 1])
+        cluster.kill(name)
         wait_until(lambda: "etcd_member_starting" in log_path.read_text(), "the duplicate joins")
 
 

@@ -166,6 +166,7 @@ class MemberLauncher {
       return make_error(ErrorCode::kUnavailable, "no member reports the cluster's version");
     }
     RETURN_IF_ERROR(check_cluster_version(program_, cluster_version));
+    RETURN_IF_ERROR(peers.check_old_identity_stopped());
     RETURN_IF_ERROR(peers.check_no_other_learner());
     RETURN_IF_ERROR(peers.verify_leader_database());
     RETURN_IF_ERROR(peers.remove_old_identity());

@@ -163,18 +163,27 @@ std::string MemberPeers::fetch_cluster_version() {
   return "";
 }
 
+Result<> MemberPeers::check_old_identity_stopped() {
+  const auto members =
+      call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
+  RETURN_IF_ERROR(members);
+  for (const ListedMember& member : *members) {
+    if (is_own_identity(member) && is_identity_running(member)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "another member named {} runs at {}: disable the units of the replaced "
+                        "host, or correct etcd.name",
+                        member.name, member.client_address);
+    }
+  }
+  return {};
+}
+
 Result<> MemberPeers::remove_old_identity() {
   const auto members =
       call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
   if (!members) return tl::unexpected(members.error());
   for (const ListedMember& member : *members) {
     if (!is_own_identity(member)) continue;
-    if (is_identity_running(member)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "another member named {} runs at {}: disable the units of the replaced "
-                        "host, or correct etcd.name",
-                        member.name, member.client_address);
-    }
     RETURN_IF_ERROR(change_member(*cluster_client_, "remove", member));
   }
   return {};

@@ -33,8 +33,10 @@ class MemberPeers {
   // whose etcd does not run after a timeout.
   Result<> check_no_other_learner();
   // Removes every member that has this one's peer address, or its name at an address of no
-  // configured peer. Fails while the etcd of such a member answers.
+  // configured peer.
   Result<> remove_old_identity();
+  // Fails while the etcd of a member that remove_old_identity would remove answers.
+  Result<> check_old_identity_stopped();
   // Adds this member under a new identity. Returns one entry per peer address of each member.
   // The identity is a learner if the others might otherwise need its vote to commit.
   Result<std::vector<EtcdMember>> add_new_identity();
