@@ -38,3 +38,7 @@ to more than 1% on a disk with less than 25 MiB per link.
 `tests/test_unreserved_writes.py` pauses the temporary buddy's server while the primaries fill their tails. Without the
 fix, `test_tails_for_a_paused_temporary_buddy_leave_reserved_space` failed in 3 of 3 runs, and
 `test_tails_in_prepares_leave_reserved_space` in 2 of 3. `UnreservedWindowTest` covers the window.
+
+The model that tested this change found a new stall. With 128 MiB disks, 15 ms syncs and 80 busy volumes, a quiet volume's write took
+5.5 s instead of 1.1 s, because the window's queue is FIFO. It took 0.4 s with 4 GiB disks. That is open
+(`UnreservedWindowTest.QuietFlowDoesNotWaitBehindEveryBusyFlow`), and the window stays, because the earlier wait had no end.

@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/known_miss.h"
 #include "simulator/simulated_world.h"
 
 namespace buddy {
@@ -47,6 +48,15 @@ TEST_F(UnreservedWindowTest, AcknowledgedFlowWaitsBehindTheOthers) {
   expect_senders({0, 1, 2});
   flows[2]->set_bytes_in_flight(0);
   expect_senders({0, 1, 2, 0});
+}
+
+TEST_F(UnreservedWindowTest, QuietFlowDoesNotWaitBehindEveryBusyFlow) {
+  bool has_turn = false;
+  UnreservedWindow::Flow quiet_flow(window, [&] { has_turn = true; });
+  has_turn = quiet_flow.check_turn(kBlockBytes);
+  flows[0]->set_bytes_in_flight(0);
+  expect_senders({0, 1});
+  check_known_failure(has_turn, "flows take turns in arrival order, whatever they have sent");
 }
 
 TEST_F(UnreservedWindowTest, DestroyedFlowsLeaveTheWindowAndTheQueue) {
