@@ -94,7 +94,10 @@ def test_standby_shows_a_paused_zone_and_finds_its_volumes(cluster):
         cluster.pause("server-1", "server-4")
         page.wait_for_text("findings", "zone zone-1 is down")
         page.wait_for_text("verdict", "Warning")
-        wait_until(lambda: cluster.get_status()["volumes"]["unavailable"] == 0, "the failover ends")
+        wait_until(lambda: {volume["state"] for volume in cluster.run_json("volume", "list")}
+                   <= {"healthy", "degraded"}, "the failover ends")
+        wait_until(lambda: not {"unknown", "unavailable"} & set(page.get_text("reasons").split()),
+                   "the page shows the end of the failover")
         assert page.get_text("servers").count("down since") == 2
         volume = cluster.run_json("volume", "list", "--state", "degraded")[-1]
         page.search(volume["name"])
