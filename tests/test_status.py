@@ -39,7 +39,14 @@ def test_absent_controllers_etcd_members_and_gateways_are_named(cluster):
     standbys = [name for name in cluster.get_processes("controller")
                 if name != status["control"]["leader"]]
     cluster.kill(*standbys, "etcd-2", "gateway-1")
-    status = wait_for_findings(cluster, "controllers_down", "etcd_down", "gateways_down")
+
+    # If etcd-2 has led, the other members rightly report an error until they have elected a leader.
+    def has_only_expected_findings():
+        status = cluster.get_status()
+        codes = get_findings(status).keys()
+        return codes == {"controllers_down", "etcd_down", "gateways_down"} and status
+
+    status = wait_until(has_only_expected_findings, "only the killed processes are reported")
     findings = get_findings(status)
     assert status["verdict"] == "warning"
     assert findings["controllers_down"].endswith(", ".join(standbys))
