@@ -148,12 +148,14 @@ def test_stall_bound_applies_outside_of_exempt_periods(run_report, records, long
     assert run_report()[0] == expected
 
 
-def test_unavailable_volume_without_probe_breaks_failover_limit(run_report, records, tmp_path):
+@pytest.mark.parametrize("state", ["unavailable", "unknown"])
+def test_unavailable_volume_without_probe_breaks_failover_limit(run_report, records, tmp_path,
+                                                                state):
     scenario_path = tmp_path / "scenario.toml"
     scenario_path.write_text("[limits]\nfailover_seconds = 5\n")
     assert run_report("--scenario", scenario_path)[0] == set()
     for sample in records["a/status.jsonl"][11:16]:
-        sample["unavailable"] = 1
+        sample[state] = 1
     assert run_report("--scenario", scenario_path)[0] == {"failover_seconds"}
 
 

@@ -152,15 +152,17 @@ def measure_failover(measurements: Measurements) -> Iterator[Figure]:
     if fault_time is None:
         return
     affected_count = sum(volume.is_affected for volume in measurements.bench.volumes)
+    # A volume is unknown for up to 3 s after a silent failure, although it does not serve.
+    are_all_serving = status.get_series("unavailable") + status.get_series("unknown") == 0
     is_finished = (
         (status.times > fault_time)
         & (status.get_series("degraded") >= affected_count)
-        & (status.get_series("unavailable") == 0)
+        & are_all_serving
     )
     end_time = min(status.times[is_finished], default=math.inf)
     seconds = end_time - fault_time
     # Volumes that become unavailable later count too, from the last reply that showed none.
-    clean_indexes = np.flatnonzero(status.get_series("unavailable") == 0)
+    clean_indexes = np.flatnonzero(are_all_serving)
     for previous, following in itertools.pairwise(clean_indexes):
         if following > previous + 1 and status.times[previous] >= end_time:
             seconds = max(seconds, status.times[following] - status.times[previous])

@@ -133,7 +133,8 @@ class StatusRecords:
             (sample["end_time"] - sample["start_time"] for sample in samples), default=0
         )
         self.samples = sorted(
-            (sample for sample in samples if "error" not in sample),
+            # The records of version 0.2.0 have no "unknown".
+            ({"unknown": 0} | sample for sample in samples if "error" not in sample),
             key=lambda sample: float(sample["end_time"]),
         )
         if not self.samples:

@@ -34,7 +34,7 @@ def read_status(admin: AdminClient) -> Document:
         status = admin.query_json("status", timeout_seconds=STATUS_TIMEOUT_SECONDS)
     except DrillError as error:
         return {"error": str(error)}
-    sample: Document = {}
+    sample: Document = {"unknown": status["unknown_volume_count"]}  # Included in "degraded".
     for section, keys in {
         "volumes": ("healthy", "degraded", "unavailable"),
         "recopy": ("replay_bytes", "full_copy_bytes"),
