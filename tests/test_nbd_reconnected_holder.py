@@ -5,7 +5,6 @@ import errno
 
 from gateways import Gateway
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from raw_nbd import RawClient
 
 # Each volume is one attempt at the race.
@@ -32,8 +31,6 @@ def write_after_reconnect(cluster, holder_gateway, volume_name, stack):
     return other_client
 
 
-@known_bug("the gateway answers the holder's handshake before it has attached the volume",
-           is_intermittent=True)
 def test_holder_keeps_its_volume_as_soon_as_it_has_reconnected(create_cluster):
     cluster = create_cluster("--servers", 3, "--set", "settings.is_rebalance_enabled=false")
     # With "never", the gateway ignores the holder's process, as it must for a remote one.
@@ -42,5 +39,4 @@ def test_holder_keeps_its_volume_as_soon_as_it_has_reconnected(create_cluster):
                    for index in range(VOLUME_COUNT)]
         error_numbers = [client.receive_error_number() for client in clients]
     assert set(error_numbers) <= {0, errno.EPERM}
-    with check_known_bug():
-        assert error_numbers == VOLUME_COUNT * [errno.EPERM]
+    assert error_numbers == VOLUME_COUNT * [errno.EPERM]

@@ -5,6 +5,10 @@
 
 namespace buddy {
 
+bool is_access_denied(const Error& error) {
+  return error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced;
+}
+
 ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session> session,
                            std::shared_ptr<Export> target, NbdSocket& socket)
     : context_(context),
@@ -18,15 +22,37 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
   // For a session that was loaded from its file. The update precedes every later attach.
   context_.sessions.get_recorder().record_session(session_);
   context_.arbiter.update_moved_owner(session_->record.volume_name, export_);
-  // The last writer keeps others out again as soon as it has reconnected. A reader must not.
-  const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
-  if (may_write() && (is_owner || is_bug_seeded("open_takes_the_volume"))) {
-    if (session_->is_broken && session_->sockets.size() == 1) {
-      export_->volume->inspect_attachment(/*is_idle=*/false, /*has_no_writer=*/false,
-                                          [](const auto&) {});
-    }
-    context_.arbiter.attach_volume(session_, export_, [](const Result<>&) {});
+}
+
+void ExportHandle::announce_connection(Client::Callback<void> callback) {
+  const bool needs_attach = is_holder() || (may_write() && is_bug_seeded("open_takes_the_volume"));
+  // It clears kNoWriterFlag, and carries kMovedOwnerFlag.
+  const bool needs_inspect =
+      (needs_attach && session_->is_broken) || session_->is_moved_writer(get_volume().get_info());
+  if (!needs_attach && !needs_inspect) return callback({});
+  on_announced_ = std::move(callback);
+  pending_announcement_count_ = needs_attach && needs_inspect ? 2 : 1;
+  const auto finish = lifetime_.guard([this](const auto& result) {
+    finish_announcement(result ? Result<>() : tl::unexpected(result.error()));
+  });
+  if (needs_inspect) {
+    export_->volume->inspect_attachment(/*is_idle=*/false, /*has_no_writer=*/false, finish);
   }
+  if (needs_attach) context_.arbiter.attach_volume(session_, export_, finish);
+}
+
+void ExportHandle::finish_announcement(Result<> result) {
+  if (!on_announced_ || (result && --pending_announcement_count_ > 0)) return;
+  const Client::Callback<void> callback = std::exchange(on_announced_, nullptr);
+  if (is_fenced()) {
+    result = ClientMatcher(context_.options, session_->record)
+                 .check_candidate(*session_, get_volume().get_info());
+  }
+  // Unlike a refusal, this leaves the client an idle holder.
+  if (!result && !is_access_denied(result.error())) {
+    return socket_.close_with_error(result.error().message);
+  }
+  callback(std::move(result));
 }
 
 bool ExportHandle::may_abort_connection() const {
@@ -129,8 +155,7 @@ void ExportHandle::become_writer() {
 
 void ExportHandle::finish_waiting(const Result<>& result) {
   is_waiting_ = false;
-  if (!result && result.error().code != ErrorCode::kFenced &&
-      result.error().code != ErrorCode::kAttachedElsewhere) {
+  if (!result && !is_access_denied(result.error())) {
     return socket_.close_with_error(result.error().message);
   }
   refusal_ = result;

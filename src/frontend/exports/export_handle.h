@@ -22,6 +22,9 @@ enum class ConnectionEnd {
   kBreak,
 };
 
+// Whether the rule of one writer has caused `error`.
+bool is_access_denied(const Error& error);
+
 // One connection's share of a session and of an open export.
 class ExportHandle {
  public:
@@ -31,6 +34,11 @@ class ExportHandle {
   ExportHandle(const ExportHandle&) = delete;
   ExportHandle& operator=(const ExportHandle&) = delete;
   ~ExportHandle() { leave_session(ConnectionEnd::kBreak); }
+
+  // Call it once, and answer the handshake only after `callback` has succeeded. If the client wrote
+  // last, the primary then keeps other writers out. `callback` may run inside this call, and may
+  // destroy the handle. An error other than a refusal closes the socket instead.
+  void announce_connection(Client::Callback<void> callback);
 
   AttachedVolume& get_volume() const { return *export_->data; }
   // The client must get no further data, because another may have replaced it as the writer.
@@ -50,6 +58,7 @@ class ExportHandle {
   void leave_session(ConnectionEnd end);
 
  private:
+  void finish_announcement(Result<> result);
   void replace_broken_connection();
   bool may_write() const { return session_->may_write(get_volume().get_info()); }
   bool is_holder() const {
@@ -66,6 +75,8 @@ class ExportHandle {
   // The connection has resumed the session and not written. It may be a tool with a guest's tag,
   // whose disconnect must not make that guest a new client.
   bool may_be_other_reader_;
+  Client::Callback<void> on_announced_;
+  int pending_announcement_count_ = 0;
   bool is_waiting_ = false;
   Result<> refusal_;
   Lifetime lifetime_;

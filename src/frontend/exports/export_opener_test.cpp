@@ -100,6 +100,13 @@ TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
   EXPECT_THAT(cluster.attach_force_flags, ElementsAre(true));
 }
 
+TEST_P(ExportOpenerPeerTest, ReconnectIsRefusedIfAnotherClientAttachesDuringItsHandshake) {
+  close_client(start_writer(GetParam(), resumable_name));
+  cluster.before_attach = [this] { attach_elsewhere(); };
+  EXPECT_THAT(expect_refusal(GetParam(), nbd::kReplyPolicy, resumable_name),
+              HasSubstr("another client has written"));
+}
+
 TEST_P(ExportOpenerPeerTest, ResumesAfterRestartUntilAnotherClientAttaches) {
   start_writer(GetParam(), resumable_name);
   cut_gateway_power();

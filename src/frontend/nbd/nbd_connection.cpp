@@ -70,6 +70,7 @@ void NbdConnection::handle_drained() {
 }
 
 void NbdConnection::handle_close() {
+  handshake_.handle_close();
   if (transmission_) transmission_->handle_close();
   finish_if_idle();
 }

@@ -221,12 +221,27 @@ void NbdHandshake::open_export(const std::string& name) {
   const auto is_waiting = [this, lifetime = Lifetime::Observer(lifetime_)] {
     return !lifetime.has_ended() && socket_.is_accepting_input();
   };
+  const auto handle_result = [this, callback = wait_for_cluster<OpenedExport>(finish_handshake)](
+                                 Result<OpenedExport> opened) {
+    if (!opened || opened->handle == nullptr) return callback(std::move(opened));
+    announce_connection(std::move(*opened), callback);
+  };
   context_.opener.open_export({.export_name = name,
                                .is_query = option_.option == nbd::kOptionInfo,
                                .socket = &socket_,
                                .is_waiting = is_waiting,
                                .file = &session_file_,
-                               .callback = wait_for_cluster<OpenedExport>(finish_handshake)});
+                               .callback = handle_result});
+}
+
+void NbdHandshake::announce_connection(OpenedExport opened,
+                                       const Client::Callback<OpenedExport>& callback) {
+  opened_ = std::move(opened);
+  opened_.handle->announce_connection([this, callback](const Result<>& result) {
+    if (result) return callback(std::exchange(opened_, {}));
+    opened_ = {};
+    callback(tl::unexpected(result.error()));
+  });
 }
 
 nbd::ExportDescription NbdHandshake::describe_export(const OpenedExport& opened) const {
@@ -251,9 +266,7 @@ void NbdHandshake::send_export_info(const nbd::ExportDescription& description) {
 void NbdHandshake::send_cluster_error(const Error& error) {
   // This option has no error reply.
   if (option_.option == nbd::kOptionExportName) return socket_.close();
-  const bool is_denied =
-      error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced;
-  send_reply(is_denied ? nbd::kReplyPolicy : nbd::kReplyUnknown, {},
+  send_reply(is_access_denied(error) ? nbd::kReplyPolicy : nbd::kReplyUnknown, {},
              std::string_view(error.message).substr(0, nbd::kMaxStringBytes));
 }
 

@@ -37,6 +37,7 @@ class NbdHandshake {
   void consume_input(ByteSpan& input);
   // Empty until the client has chosen an export.
   std::optional<NegotiatedExport> take_result() { return std::exchange(result_, std::nullopt); }
+  void handle_close() { opened_ = {}; }
 
  private:
   enum class State { kClientFlags, kOptionHeader, kOptionData, kWaitingForCluster, kFinished };
@@ -53,6 +54,8 @@ class NbdHandshake {
   void handle_meta_context();
   void send_meta_contexts(const std::vector<std::string>& names);
   void open_export(const std::string& name);
+  // Passes `opened` to `callback` after ExportHandle::announce_connection.
+  void announce_connection(OpenedExport opened, const Client::Callback<OpenedExport>& callback);
 
   // Wraps `handler` as the callback of a request to the cluster.
   template <typename Value, typename Handler>
@@ -76,6 +79,7 @@ class NbdHandshake {
 
   std::optional<MovedConnection> move_;
   NbdOptionState options_;
+  OpenedExport opened_;  // Only during announce_connection.
   std::optional<NegotiatedExport> result_;
   Lifetime lifetime_;
 };

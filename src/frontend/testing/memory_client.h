@@ -28,6 +28,7 @@ struct MemoryCluster {
   std::map<std::string, ClientTable> client_tables;
   uint64_t last_owner = 0;
   bool is_handover_allowed = false;
+  std::function<void()> before_attach = [] {};
 
   uint64_t generate_owner() { return ++last_owner; }
 
@@ -151,6 +152,7 @@ class MemoryVolume final : public OpenVolume {
               Callback<void> callback) override {
     cluster_.attach_force_flags.push_back(options.is_forced);
     control_executor_.post([=, this] {
+      cluster_.before_attach();
       known_owner_ = owner_;
       if (!claim.is_current(owner_)) return callback(make_error(ErrorCode::kFenced, "fenced"));
       if (is_in_use(options) && !claim.is_handover()) {
