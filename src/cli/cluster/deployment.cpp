@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/cluster/rename_check.h"
 #include "daemon/daemon_config.h"
 #include "etcd/launcher/tls_files.h"
 #include "rpc/credentials.h"
@@ -98,6 +99,24 @@ Result<bool> is_generated_config(const fs::path& path) {
   if (!fs::is_regular_file(path) || path.extension() != ".toml") return false;
   return read_file(path).map(
       [](const std::string& text) { return text.starts_with(kGeneratedHeader); });
+}
+
+// Lists the generated files under `hosts` of each role that `topology` has on each host.
+Result<std::vector<fs::path>> list_previous_configs(const Topology& topology,
+                                                    const fs::path& hosts) {
+  std::set<fs::path> directories;
+  for (const ProcessSpecification& process : topology.processes)
+    directories.insert(get_config_path(hosts / process.host, process).parent_path());
+  std::vector<fs::path> paths;
+  for (const fs::path& directory : directories) {
+    if (!fs::is_directory(directory)) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      const Result<bool> is_generated = is_generated_config(entry.path());
+      RETURN_IF_ERROR(is_generated);
+      if (*is_generated) paths.push_back(entry.path());
+    }
+  }
+  return paths;
 }
 
 Result<> remove_generated_configs(const fs::path& directory) {
@@ -232,6 +251,9 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
                       "or use an empty directory for a new cluster",
                       output_directory.string());
   }
+  const Result<std::vector<fs::path>> previous_configs = list_previous_configs(topology, hosts);
+  RETURN_IF_ERROR(previous_configs);
+  RETURN_IF_ERROR(check_no_process_renamed(topology, *previous_configs));
   if (!fs::exists(output_directory)) {
     RETURN_IF_ERROR(create_private_directory(output_directory));
     // Lets Prometheus reach its targets file. Every other file is private by itself.

@@ -34,7 +34,8 @@ Result<> write_prometheus_targets(const Topology& topology, const std::filesyste
 
 // Writes credentials/ unless it exists, then replaces cluster.toml, servers.txt,
 // prometheus_targets.json and hosts/HOST, a configuration directory with only the keys that the
-// host's processes need. It deletes only files that it has generated.
+// host's processes need. It deletes only files that it has generated. Fails without a change if
+// check_no_process_renamed does.
 Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory);
 
 }  // namespace buddy

@@ -201,6 +201,7 @@ class TopologyReader {
     const uint32_t number = ++host.process_counts[process.role];
     read_role_keys(entry, process);
     entry.read_name("name", process.name);
+    process.has_default_name = !entry.contains("name");
     if (!names_.insert(process.name).second) {
       entry.reject("name", fmt::format("two processes are named '{}'", process.name));
     }

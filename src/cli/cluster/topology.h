@@ -19,6 +19,7 @@ std::string get_role_name(Role role);
 struct ProcessSpecification {
   Role role = Role::kServer;
   std::string name;
+  bool has_default_name = false;
   std::string zone;
   std::string rack;
   std::string host;
