@@ -15,7 +15,6 @@ Waiting in the first case too was rejected on paper: the renamed member would st
 restart would lose the quorum. A first version checked only just before the removal. If the successor led etcd, the
 launcher then waited with the wrong reason, "it cannot reach etcd's leader".
 
-**Not fixed.** Nothing tells a replaced host from its successor, so whichever runs keeps the membership. `buddy init`
-still renames the entries after a deleted one, so docs/etcd.md has the operator set their names.
+`replaced-host-takes-membership.md` and `init-renames-processes.md` have the rest of the fix.
 
 **Tests.** `tests/test_duplicate_control_names.py`.

@@ -17,7 +17,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4), etcd-server (<< 3.6), passwd")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4.21), etcd-server (<< 3.6), passwd")
 # For `buddy drill`.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
     "python3, python3-numpy, python3-matplotlib, nftables, iproute2, util-linux")

@@ -7,10 +7,10 @@ import time
 
 import pytest
 
-from etcd_members import (MEMBERS, call_member, find_etcd_leader, get_member_status, read_log,
+from etcd_members import (MEMBERS, call_member, connect_member, find_etcd_leader,
+                          get_data_directory, get_member_status, try_call,
                           wait_for_control_leader)
-from harness import BUDDY, REPOSITORY, run_buddy, wait_until
-from known_bugs import check_known_bug, known_bug
+from harness import BUDDY, wait_until
 
 DUPLICATE_PORT_OFFSET = 1000
 
@@ -35,7 +35,7 @@ def run_duplicate(cluster, name):
     config = (cluster.directory / f"config/{entry['role']}/{name}.toml").read_text()
     for port in range(entry["first_port"], entry["last_port"] + 1):
         config = config.replace(f':{port}"', f':{port + DUPLICATE_PORT_OFFSET}"')
-    (cluster.directory / "data/duplicate").mkdir(0o700)
+    (cluster.directory / "data/duplicate").mkdir(0o700, exist_ok=True)
     return run_process(cluster, entry["role"], config.replace(f"data/{name}", "data/duplicate"))
 
 
@@ -45,6 +45,13 @@ def get_member_identifier(cluster, name):
 
 def list_member_identifiers(cluster, name):
     return [member["ID"] for member in call_member(cluster, name, "cluster/member/list")["members"]]
+
+
+def wait_until_duplicate_has_joined(cluster):
+    client_port = cluster.get_processes()["etcd-1"]["first_port"] + DUPLICATE_PORT_OFFSET
+    wait_until(lambda: all(f":{client_port}" in
+                           str(call_member(cluster, name, "cluster/member/list"))
+                           for name in MEMBERS[1:]), "the duplicate of etcd-1 has joined")
 
 
 @pytest.mark.parametrize("is_leader", [False, True])
@@ -95,34 +102,42 @@ def test_controllers_of_one_name_do_not_keep_deposing_each_other(create_cluster)
         wait_for_control_leader(cluster)
 
 
-@known_bug("nothing tells a replaced host from its successor", is_intermittent=True)
 def test_successor_rejoins_while_the_replaced_host_runs(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.run("status", "--wait", "120s")
-    cluster.kill("etcd-1")
-    client_port = cluster.get_processes()["etcd-1"]["first_port"] + DUPLICATE_PORT_OFFSET
+    cluster.destroy("etcd-1")
     with run_duplicate(cluster, "etcd-1"):
-        wait_until(lambda: all(f":{client_port}" in
-                               str(call_member(cluster, name, "cluster/member/list"))
-                               for name in MEMBERS[1:]), "the replaced host has joined")
-        log_offset = len(read_log(cluster, "etcd-1"))
-        cluster.start("etcd-1")
-        decision = wait_until(lambda: re.search("etcd_member_starting|another member named",
-                                                read_log(cluster, "etcd-1")[log_offset:]),
-                              "the launcher has decided")
-        with check_known_bug():
-            assert decision[0] == "etcd_member_starting"
+        wait_until_duplicate_has_joined(cluster)
+    # The duplicate is now the failed host, and etcd-1 replaces it as in the runbook.
+    cluster.start("etcd-1")
+    cluster.run("status", "--wait", "120s")
+    identifier = get_member_identifier(cluster, "etcd-1")
+    config = (cluster.directory / "config/etcd/duplicate.toml").read_text()
+
+    def check_replaced_host_is_refused():
+        with run_process(cluster, "etcd", config) as log_path:
+            decision = wait_until(lambda: re.search("etcd_member_starting|been replaced",
+                                                    log_path.read_text()),
+                                  "the launcher has decided")
+        assert decision[0] == "been replaced"
+
+    cluster.kill("etcd-1")
+    check_replaced_host_is_refused()
+    assert identifier in list_member_identifiers(cluster, "etcd-2")
+    # The state in the middle of the successor's rejoin.
+    with connect_member(cluster, "etcd-2") as connection:
+        wait_until(lambda: try_call(connection, "cluster/member/remove", ID=identifier) or
+                   identifier not in list_member_identifiers(cluster, "etcd-2"),
+                   "the successor's identity is removed")
+    check_replaced_host_is_refused()
+    cluster.start("etcd-1")
+    cluster.run("status", "--wait", "120s")
 
 
-@known_bug("default names are numbered across hosts")
-def test_init_does_not_rename_the_member_of_a_remaining_host(scratch_directory):
-    path = scratch_directory / "topology.toml"
-    output_directory = scratch_directory / "output"
-    topology = (REPOSITORY / "packaging/topology.toml").read_text()
-    path.write_text(topology)
-    run_buddy("init", path, "--output", output_directory)
-    member_paths = set(output_directory.rglob("etcd/*.toml"))
-    path.write_text(re.sub(r"(?m)^\[\[controller\]\][^[]*", "", topology, count=2))
-    run_buddy("init", path, "--output", output_directory, check=False)
-    with check_known_bug():
-        assert set(output_directory.rglob("etcd/*.toml")) <= member_paths
+def test_member_that_moves_with_its_data_directory_is_no_replaced_host(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.run("status", "--wait", "120s")
+    cluster.kill("etcd-1")
+    get_data_directory(cluster, "etcd-1").rename(cluster.directory / "data/duplicate")
+    with run_duplicate(cluster, "etcd-1"):
+        wait_until_duplicate_has_joined(cluster)

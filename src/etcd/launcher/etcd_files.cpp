@@ -120,6 +120,7 @@ class WriteAheadLogReader {
 
   RaftPosition get_position() const { return position_; }
   uint64_t get_cluster_identifier() const { return cluster_identifier_; }
+  uint64_t get_member_identifier() const { return member_identifier_; }
   std::optional<uint64_t> get_unapplied_append_index() const {
     return append_finder_.get_append_index();
   }
@@ -270,7 +271,8 @@ Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
     return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
   }
   return WriteAheadLogSummary{reader.get_position(), reader.find_committed_snapshot(),
-                              reader.get_cluster_identifier(), reader.get_unapplied_append_index()};
+                              reader.get_cluster_identifier(), reader.get_member_identifier(),
+                              reader.get_unapplied_append_index()};
 }
 
 }  // namespace

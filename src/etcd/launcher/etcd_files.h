@@ -17,6 +17,7 @@ struct WriteAheadLogSummary {
   RaftPosition position;
   RaftPosition snapshot_position;  // Of the snapshot that etcd would start from, or zeros.
   uint64_t cluster_identifier = 0;
+  uint64_t member_identifier = 0;
   std::optional<uint64_t> unapplied_append_index;  // See UnappliedAppendFinder.
 };
 

@@ -17,10 +17,10 @@ namespace {
 
 // Before adding one, run etcd_test with it in PATH: etcd_files.cpp reads its private
 // files, and 3.7 lacks a flag that the launcher passes.
-constexpr std::array<std::string_view, 2> kSupportedVersions = {"3.4", "3.5"};
-// After a crash, these can skip committed entries on one member.
-constexpr std::array<std::string_view, 3> kUnsafeVersions = {"3.5.0", "3.5.1", "3.5.2"};
-constexpr const char* kMinSoleSurvivorVersion = "3.4.14";  // etcd-io/etcd#12285
+//
+// Earlier patch releases apply entries before they store them (etcd-io/etcd#14370). A crash then
+// leaves a database beyond the log's end, and a single member loses acknowledged entries.
+constexpr std::array<const char*, 2> kMinVersions = {"3.4.21", "3.5.5"};
 constexpr std::string_view kVersionPrefix = "etcd Version: ";
 constexpr size_t kMaxVersionTextBytes = 256;
 
@@ -74,16 +74,19 @@ Result<EtcdProgram> inspect_etcd_program(const std::string& program) {
                       kVersionPrefix);
   }
   const std::string version = line.substr(kVersionPrefix.size());
-  if (std::ranges::count(kSupportedVersions, parse_version(version), parse_version) == 0) {
+  const auto* const min_version =
+      std::ranges::find(kMinVersions, parse_version(version), parse_version);
+  if (min_version == kMinVersions.end()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} is etcd {}, expected {}: install one of those, or set etcd.program to it",
-                      *path, version, fmt::join(kSupportedVersions, " or "));
+                      "{} is etcd {}, expected {} or a later patch release: install one of those, "
+                      "or set etcd.program to it",
+                      *path, version, fmt::join(kMinVersions, ", "));
   }
-  if (std::ranges::count(kUnsafeVersions, version.substr(0, version.find_first_of("-+"))) > 0) {
+  if (strverscmp(version.c_str(), *min_version) < 0) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} is etcd {}, which can lose committed entries in a crash: install 3.5.3 "
-                      "or a later 3.5, or set etcd.program to it",
-                      *path, version);
+                      "{} is etcd {}, which can lose committed entries in a crash: install {} "
+                      "or a later patch release, or set etcd.program to it",
+                      *path, version, *min_version);
   }
   return EtcdProgram{*path, version};
 }
@@ -94,14 +97,6 @@ Result<> check_cluster_version(const EtcdProgram& program, std::string_view clus
                     "{} is etcd {}, which cannot join a cluster of version {}: install the "
                     "version that the other members run",
                     program.path, program.version, cluster_version);
-}
-
-Result<> check_sole_survivor_version(const EtcdProgram& program) {
-  if (strverscmp(program.version.c_str(), kMinSoleSurvivorVersion) >= 0) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "{} is etcd {}, but --sole-survivor needs {} or later: install that, or set "
-                    "etcd.program to it",
-                    program.path, program.version, kMinSoleSurvivorVersion);
 }
 
 }  // namespace buddy

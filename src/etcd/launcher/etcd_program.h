@@ -13,13 +13,10 @@ struct EtcdProgram {
 };
 
 // Finds `program`, a path or a name in PATH, and runs it to learn its version. Fails unless the
-// launcher knows that version's flags and file formats.
+// launcher knows that version's flags and file formats, and the version is safe in a crash.
 Result<EtcdProgram> inspect_etcd_program(const std::string& program);
 
 // etcd cannot join a cluster of a later minor version.
 Result<> check_cluster_version(const EtcdProgram& program, std::string_view cluster_version);
-
-// Fails for a version whose --force-new-cluster panics if the log has ever added a learner.
-Result<> check_sole_survivor_version(const EtcdProgram& program);
 
 }  // namespace buddy

@@ -101,6 +101,25 @@ MemberReport MemberDirectory::inspect() const {
   return report;
 }
 
+std::optional<uint64_t> MemberDirectory::read_member_identifier() const {
+  if (std::error_code ignored; !fs::exists(get_member_path(), ignored)) return std::nullopt;
+  const Result<WriteAheadLogSummary> log = inspect_write_ahead_log(get_member_path() / "wal", {});
+  return log ? log->member_identifier : 0;
+}
+
+Result<> MemberDirectory::record_successor(const std::string& successor_address) const {
+  return replace_file(get_successor_path(), successor_address, /*is_durable=*/true);
+}
+
+Result<> MemberDirectory::check_not_replaced() const {
+  std::string successor_address;
+  if (!(std::ifstream(get_successor_path()) >> successor_address)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "this etcd member has been replaced by the one at {}: disable this host's "
+                    "units, or stop that member and empty {} to replace it in turn",
+                    successor_address, root_.string());
+}
+
 Result<> MemberDirectory::check_writable() const {
   std::error_code ignored;
   const fs::path path =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,14 @@ class MemberDirectory {
   Result<> acquire_lock() const;
   // Reports the state and position, without a name.
   MemberReport inspect() const;
+  // Of the identity whose data is here. It is 0 if that data's log is unusable, and absent if there
+  // is no data.
+  std::optional<uint64_t> read_member_identifier() const;
+
+  // Durably records that the member at `successor_address` has replaced this one.
+  Result<> record_successor(const std::string& successor_address) const;
+  // Fails after record_successor.
+  Result<> check_not_replaced() const;
 
   // Fails if the file system is read-only or full.
   Result<> check_writable() const;
@@ -44,6 +53,7 @@ class MemberDirectory {
  private:
   std::filesystem::path get_member_path() const { return get_etcd_path() / "member"; }
   std::filesystem::path get_authorization_path() const { return root_ / "bootstrap-authorized"; }
+  std::filesystem::path get_successor_path() const { return root_ / "replaced-by"; }
   Result<WriteAheadLogSummary> verify_files() const;
   Result<std::set<EtcdAlarm>> list_database_alarms() const;
 

@@ -98,6 +98,7 @@ class MemberLauncher {
   // Returns etcd's command line once it may start.
   Result<std::vector<std::string>> prepare_start() {
     RETURN_IF_ERROR(directory_.acquire_lock());
+    RETURN_IF_ERROR(directory_.check_not_replaced());
     // Tests the authority before the membership changes.
     RETURN_IF_ERROR(issue_member_certificate(options_.tls, list_certificate_hosts(self_)));
     const Result<StartPlan> plan = wait_for_plan();
@@ -152,9 +153,24 @@ class MemberLauncher {
     return {};
   }
 
+  // A successor starts with an empty directory, or with the data of the listed identity. Any other
+  // data is that of a replaced host. The result is stored, because the successor is not listed
+  // during its own rejoins.
+  Result<> check_no_successor(MemberPeers& peers) const {
+    const auto identities = peers.list_identities_at_other_addresses();
+    RETURN_IF_ERROR(identities);
+    if (identities->empty()) return {};
+    const std::optional<uint64_t> identifier = directory_.read_member_identifier();
+    if (!identifier || std::ranges::count(*identities, *identifier, &ListedMember::identifier) > 0)
+      return {};
+    RETURN_IF_ERROR(directory_.record_successor(identities->front().client_address));
+    return directory_.check_not_replaced();
+  }
+
   // A healthy majority has every committed entry. Once the database that would replace this disk's
   // is verified, whatever this disk holds is dispensable.
   Result<StartPlan> rejoin_cluster(MemberPeers& peers) {
+    RETURN_IF_ERROR(check_no_successor(peers));
     // A joining etcd exits if the membership changes before it has started, so joins take turns.
     for (const MemberReport& peer : peers.fetch_reports()) {
       if (is_launcher_state(peer.state) && peer.is_writable && peer.name < self_.name) {
@@ -180,7 +196,6 @@ class MemberLauncher {
 
   // A running peer would keep the old membership, and could form a second cluster.
   Result<StartPlan> plan_sole_survivor(MemberPeers& peers) const {
-    RETURN_IF_ERROR(check_sole_survivor_version(program_));
     if (endpoint_.get_report().state != MemberState::kUnproven) {
       return make_error(ErrorCode::kFailedPrecondition, "{} holds no usable etcd data",
                         options_.data_directory);

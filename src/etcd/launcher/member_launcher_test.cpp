@@ -92,13 +92,18 @@ TEST_F(MemberLauncherTest, UnsupportedVersionChangesNeitherDiskNorMembership) {
   EtcdMemberOptions options = get_options(0);
   options.etcd_program = get_path("other etcd's");
   for (const std::string version :
-       {"3.3.27", "3.5.0", "3.5.2", "3.6.0", "3.7.0-rc.1", "3.40.1", "4.0.0"}) {
+       {"3.3.27", "3.4.9", "3.4.20", "3.5.0", "3.5.4", "3.6.0", "3.7.0-rc.1", "3.40.1", "4.0.0"}) {
     std::ofstream(options.etcd_program) << "#!/bin/sh\necho 'etcd Version: " << version << "'\n";
     fs::permissions(options.etcd_program, fs::perms::owner_all);
     start_member(0, options);
-    const char* reason = version.starts_with("3.5") ? "which can lose" : "expected 3.4 or 3.5";
+    const bool is_early_patch = version.starts_with("3.4.") || version.starts_with("3.5.");
+    const char* reason = is_early_patch ? "which can lose" : "expected 3.4.21, 3.5.5";
     EXPECT_TRUE(wait_for_output(0, fmt::format("is etcd {}, {}", version, reason)));
     kill_member(0);
+  }
+  for (const char* version : {"3.4.21", "3.5.5", "3.5.16"}) {
+    std::ofstream(options.etcd_program) << "#!/bin/sh\necho 'etcd Version: " << version << "'\n";
+    EXPECT_TRUE(inspect_etcd_program(options.etcd_program)) << version;
   }
   EXPECT_EQ(list_members(), members);
   EXPECT_EQ(inspect_state(0), MemberState::kUnproven);
@@ -110,13 +115,6 @@ TEST(EtcdProgramTest, JoinsNoClusterOfALaterVersion) {
   EXPECT_TRUE(check_cluster_version({"etcd", "3.5.16"}, "3.4.0"));
   EXPECT_FALSE(check_cluster_version({"etcd", "3.4.23"}, "3.5.0"));
   EXPECT_FALSE(check_cluster_version({"etcd", "3.5.16"}, "3.6.0"));
-}
-
-TEST(EtcdProgramTest, SoleSurvivorNeedsAVersionThatHandlesLearners) {
-  EXPECT_FALSE(check_sole_survivor_version({"etcd", "3.4.9"}));
-  EXPECT_FALSE(check_sole_survivor_version({"etcd", "3.4.13"}));
-  EXPECT_TRUE(check_sole_survivor_version({"etcd", "3.4.14"}));
-  EXPECT_TRUE(check_sole_survivor_version({"etcd", "3.5.3"}));
 }
 
 TEST_F(MemberLauncherTest, OldDiskWaitsWhileTheLeaderIsDownAndTheThirdMemberLags) {

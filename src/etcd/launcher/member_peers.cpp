@@ -163,12 +163,26 @@ std::string MemberPeers::fetch_cluster_version() {
   return "";
 }
 
+Result<std::vector<ListedMember>> MemberPeers::list_own_identities() {
+  auto members = call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
+  RETURN_IF_ERROR(members);
+  std::erase_if(*members, [&](const ListedMember& member) { return !is_own_identity(member); });
+  return members;
+}
+
+Result<std::vector<ListedMember>> MemberPeers::list_identities_at_other_addresses() {
+  auto members = list_own_identities();
+  RETURN_IF_ERROR(members);
+  if (std::ranges::any_of(*members, [&](const auto& member) { return has_own_address(member); }))
+    members->clear();
+  return members;
+}
+
 Result<> MemberPeers::check_old_identity_stopped() {
-  const auto members =
-      call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
+  const auto members = list_own_identities();
   RETURN_IF_ERROR(members);
   for (const ListedMember& member : *members) {
-    if (is_own_identity(member) && is_identity_running(member)) {
+    if (is_identity_running(member)) {
       return make_error(ErrorCode::kUnavailable,
                         "another member named {} runs at {}: disable the units of the replaced "
                         "host, or correct etcd.name",
@@ -179,11 +193,9 @@ Result<> MemberPeers::check_old_identity_stopped() {
 }
 
 Result<> MemberPeers::remove_old_identity() {
-  const auto members =
-      call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
-  if (!members) return tl::unexpected(members.error());
+  const auto members = list_own_identities();
+  RETURN_IF_ERROR(members);
   for (const ListedMember& member : *members) {
-    if (!is_own_identity(member)) continue;
     RETURN_IF_ERROR(change_member(*cluster_client_, "remove", member));
   }
   return {};

@@ -35,6 +35,8 @@ class MemberPeers {
   // Removes every member that has this one's peer address, or its name at an address of no
   // configured peer.
   Result<> remove_old_identity();
+  // The members that remove_old_identity would remove, or none if one has this peer address.
+  Result<std::vector<ListedMember>> list_identities_at_other_addresses();
   // Fails while the etcd of a member that remove_old_identity would remove answers.
   Result<> check_old_identity_stopped();
   // Adds this member under a new identity. Returns one entry per peer address of each member.
@@ -59,6 +61,7 @@ class MemberPeers {
   // For requests that need no disk, or one sync.
   CallTiming get_health_timing() const { return {2 * answer_timeout_, answer_timeout_ / 2}; }
   Result<std::vector<ListedMember>> list_other_members();
+  Result<std::vector<ListedMember>> list_own_identities();
   bool is_etcd_running(const ListedMember& member);
   bool has_own_address(const ListedMember& member) const;
   bool is_own_identity(const ListedMember& member) const;
