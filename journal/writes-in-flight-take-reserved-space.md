@@ -40,5 +40,4 @@ fix, `test_tails_for_a_paused_temporary_buddy_leave_reserved_space` failed in 3 
 `test_tails_in_prepares_leave_reserved_space` in 2 of 3. `UnreservedWindowTest` covers the window.
 
 The model that tested this change found a new stall. With 128 MiB disks, 15 ms syncs and 80 busy volumes, a quiet volume's write took
-5.5 s instead of 1.1 s, because the window's queue is FIFO. It took 0.4 s with 4 GiB disks. That is open
-(`UnreservedWindowTest.QuietFlowDoesNotWaitBehindEveryBusyFlow`), and the window stays, because the earlier wait had no end.
+5.5 s instead of 1.1 s, because the window's queue was FIFO. See [the fix](quiet-volume-waits-for-the-window.md).

@@ -16,9 +16,21 @@ UnreservedWindow::Flow::~Flow() {
 bool UnreservedWindow::Flow::check_turn(uint64_t size_bytes) {
   // An unaligned request covers one more block.
   requested_bytes_ = std::min(size_bytes, kMaxRequestBytes);
-  const bool is_first = window_.waiting_flows_.empty() || window_.running_flow_ == this;
-  if (is_first && window_.has_space(requested_bytes_)) return true;
-  if (!std::exchange(is_waiting_, true)) window_.waiting_flows_.push_back(this);
+  // The credit of one request lets a quiet flow overtake the busy flows of the current round.
+  const uint64_t finish_tag =
+      std::max(sent_tag_, subtract_saturating(window_.virtual_time_, kMaxRequestBytes)) +
+      requested_bytes_;
+  auto& waiting_flows = window_.waiting_flows_;
+  const bool is_running = window_.running_flow_ == this;
+  if ((is_running || waiting_flows.empty()) && window_.has_space(requested_bytes_)) {
+    if (!waiting_flows.empty()) sent_tag_ = finish_tag;
+    return true;
+  }
+  if (!std::exchange(is_waiting_, true)) {
+    waiting_tag_ = finish_tag;
+    waiting_flows.insert(
+        std::ranges::upper_bound(waiting_flows, waiting_tag_, {}, &Flow::waiting_tag_), this);
+  }
   window_.schedule_waiting_flows();
   return false;
 }
@@ -48,6 +60,7 @@ void UnreservedWindow::run_waiting_flows() {
     Flow& flow = *waiting_flows_.front();
     waiting_flows_.pop_front();
     flow.is_waiting_ = false;
+    virtual_time_ = std::max(virtual_time_, flow.waiting_tag_);
     running_flow_ = &flow;
     flow.on_turn_();
     running_flow_ = nullptr;

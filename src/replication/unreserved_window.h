@@ -23,7 +23,7 @@ class UnreservedWindow {
     Flow& operator=(const Flow&) = delete;
     ~Flow();
 
-    // Whether a request of `size_bytes` may be sent. Refused flows wait in FIFO order.
+    // Whether a request of `size_bytes` may be sent. Refused flows get equal shares of bytes.
     bool check_turn(uint64_t size_bytes);
     void set_bytes_in_flight(uint64_t size_bytes);
 
@@ -34,6 +34,10 @@ class UnreservedWindow {
     std::function<void()> on_turn_;
     uint64_t bytes_in_flight_ = 0;
     uint64_t requested_bytes_ = 0;
+    // Finish tags of fair queueing, in bytes: of the last contended request, and of the waiting
+    // one.
+    uint64_t sent_tag_ = 0;
+    uint64_t waiting_tag_ = 0;
     bool is_waiting_ = false;
   };
 
@@ -54,7 +58,8 @@ class UnreservedWindow {
   std::unique_ptr<Timer> timer_;
   uint64_t limit_bytes_ = kMaxRequestBytes;
   uint64_t bytes_in_flight_ = 0;
-  std::deque<Flow*> waiting_flows_;
+  uint64_t virtual_time_ = 0;           // The highest waiting_tag_ that has had its turn.
+  std::deque<Flow*> waiting_flows_;     // Ordered by waiting_tag_.
   const Flow* running_flow_ = nullptr;  // During its on_turn.
 };
 

@@ -6,7 +6,6 @@
 
 #include <gtest/gtest.h>
 
-#include "simulator/known_miss.h"
 #include "simulator/simulated_world.h"
 
 namespace buddy {
@@ -26,6 +25,13 @@ class UnreservedWindowTest : public testing::Test {
     if (!flows[index]->check_turn(kMaxRequestBytes)) return;
     flows[index]->set_bytes_in_flight(kMaxRequestBytes);
     senders.push_back(index);
+  }
+
+  // That flow at once requests another turn.
+  void acknowledge_last_sender() {
+    flows[senders.back()]->set_bytes_in_flight(0);
+    try_send(senders.back());
+    world.run_for(1ms);
   }
 
   void expect_senders(const std::vector<size_t>& expected) {
@@ -52,11 +58,31 @@ TEST_F(UnreservedWindowTest, AcknowledgedFlowWaitsBehindTheOthers) {
 
 TEST_F(UnreservedWindowTest, QuietFlowDoesNotWaitBehindEveryBusyFlow) {
   bool has_turn = false;
-  UnreservedWindow::Flow quiet_flow(window, [&] { has_turn = true; });
-  has_turn = quiet_flow.check_turn(kBlockBytes);
+  UnreservedWindow::Flow quiet_flow(window, [&] { has_turn = quiet_flow.check_turn(kBlockBytes); });
+  for (size_t turn = 1; turn < 10; ++turn) {
+    has_turn = quiet_flow.check_turn(kBlockBytes);
+    acknowledge_last_sender();
+    EXPECT_TRUE(has_turn) << "turn " << turn;
+    EXPECT_EQ(senders.back(), turn % flows.size());
+  }
+}
+
+TEST_F(UnreservedWindowTest, FlowOfSmallRequestsDoesNotStarveTheOthers) {
+  size_t request_count = 0;
+  UnreservedWindow::Flow small_flow(window, [&] {
+    if (!small_flow.check_turn(kBlockBytes)) return;
+    small_flow.set_bytes_in_flight(kBlockBytes);
+    ++request_count;
+  });
+  ASSERT_FALSE(small_flow.check_turn(kBlockBytes));
   flows[0]->set_bytes_in_flight(0);
-  expect_senders({0, 1});
-  check_known_failure(has_turn, "flows take turns in arrival order, whatever they have sent");
+  for (int step = 0; step < 1000 && senders.size() == 1; ++step) {
+    world.run_for(1ms);
+    ASSERT_FALSE(small_flow.check_turn(kBlockBytes));
+    small_flow.set_bytes_in_flight(0);
+  }
+  EXPECT_EQ(senders.size(), 2);
+  EXPECT_LE(request_count * kBlockBytes, kMaxRequestBytes);
 }
 
 TEST_F(UnreservedWindowTest, DestroyedFlowsLeaveTheWindowAndTheQueue) {
