@@ -1,7 +1,6 @@
 """A replay or a rollback that fits on its disks is admitted, whatever they have reserved."""
 
 from harness import MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from test_recovery_space import CLUSTER_OPTIONS, TIMEOUT_SECONDS, create_written_volume
 
 
@@ -35,7 +34,6 @@ def test_volumes_with_snapshots_rejoin_a_mostly_empty_server(create_cluster):
     assert result.returncode == 0, result.stderr
 
 
-@known_bug("a rollback's admission counts the whole reservation of a degraded volume")
 def test_rollback_succeeds_on_an_empty_temporary_buddy(create_cluster):
     cluster = create_cluster("--servers", 3, *CLUSTER_OPTIONS)
     create_written_volume(cluster, "disk", 16, "server-1", "server-2")
@@ -46,8 +44,7 @@ def test_rollback_succeeds_on_an_empty_temporary_buddy(create_cluster):
     cluster.kill("server-2")
     for name in ("disk", "thin1"):
         cluster.write_volume(name, SECTOR)
-    result = cluster.run("volume", "rollback", "disk@first", check=False)
-    with check_known_bug():
-        assert "has no space" not in result.stderr
-    assert result.returncode == 0, result.stderr
+    # The leader learns the spare space from the servers' next heartbeats.
+    wait_until(lambda: cluster.run("volume", "rollback", "disk@first", check=False).returncode == 0,
+               "the rollback is admitted", 10)
     assert cluster.read_volume("disk", 16 * MIB) == b"a" * 16 * MIB

@@ -20,6 +20,7 @@ class SpareSpaceMonitor {
 
   SpaceShortage get_shortage() const { return shortage_; }
   uint64_t get_unreserved_bytes() const { return unreserved_bytes_; }
+  uint64_t get_claimed_bytes() const { return total_.claimed_bytes; }
 
   // Examines the copies with a recorded change, and kScannedCopiesPerUpdate others in turn, which
   // finds the effects of fills and merges. Call it periodically. Returns the number examined.

@@ -99,6 +99,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.lacks_spare_space = heartbeat.lacks_spare_space();
   entry.status.unreserved_bytes = heartbeat.unreserved_bytes();
+  entry.status.claimed_bytes = heartbeat.claimed_bytes();
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
   if (entry.status.is_lagging) entry.status.last_lag_time = now;

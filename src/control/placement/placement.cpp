@@ -90,7 +90,7 @@ uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const 
 uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status) {
   if (status.lacks_spare_space) return 0;
   return subtract_saturating(get_percentage(disk.capacity_bytes, kMaxClaimedPercent),
-                             disk.reserved_bytes + compute_excess_bytes(disk, status));
+                             status.claimed_bytes);
 }
 
 bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,

@@ -26,7 +26,7 @@ uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const 
 uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                               bool is_repair);
 
-// What copies without a reservation may still add to `disk`, if every reservation is claimed whole.
+// What copies without a reservation may still add to `disk`, as of its last heartbeat.
 uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status);
 
 // Whether `disk` is within 5% of its capacity of refusing new volumes and snapshots.
