@@ -40,6 +40,7 @@ void BlockRepairer::start_repairs(VolumeId volume, const std::vector<DamagedBloc
     Repair& repair = repairs_[++last_request_id_];
     repair = {volume, block, {}, {}, now + kRepairTimeout, group};
     for (const DiskId source : sources) repair.unanswered_links.push_back(host_.get_link(source));
+    if (!is_background) foreground_ids_.emplace(repair.get_key(), last_request_id_);
   }
   poll_timer_->start(Duration::zero());
 }
@@ -143,6 +144,14 @@ void BlockRepairer::reread_block(uint64_t request_id) {
 }
 
 void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer data) {
+  apply_reply(sender, reply, std::move(data));
+  if (const auto queue = request_queues_.find(sender); queue != request_queues_.end()) {
+    queue->second.record_reply(reply.request_id, host_.get_runtime().get_time());
+    queue->second.send_requests();
+  }
+}
+
+void BlockRepairer::apply_reply(DiskId sender, const BlockReply& reply, Buffer data) {
   const auto found = repairs_.find(reply.request_id);
   if (found == repairs_.end() || found->second.is_local) return;
   Repair& repair = found->second;
@@ -152,14 +161,16 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
   } else if (reply.outcome == BlockOutcome::kFound && data.size() == kBlockBytes) {
     host_.get_store().repair_block(repair.volume, repair.block, std::move(data));
     ++repaired_count_;
-    finish_repair(reply.request_id, RepairOutcome::kRepaired);
+    finish_repaired_block(reply.request_id);
   } else if (reply.outcome == BlockOutcome::kSuperseded) {
     finish_repair(reply.request_id, RepairOutcome::kSuperseded);
   } else if (reply.outcome == BlockOutcome::kAbsent || reply.outcome == BlockOutcome::kUnreadable) {
     const auto is_sender = [sender](const auto& link) { return link->get_peer() == sender; };
     std::erase_if(repair.unanswered_links, is_sender);
-    std::erase_if(repair.unreadable_links, is_sender);
+    const bool was_unreadable = std::erase_if(repair.unreadable_links, is_sender) > 0;
     if (reply.outcome == BlockOutcome::kUnreadable) {
+      // The request may have spent its timeout in a queue.
+      if (!was_unreadable) repair.deadline = host_.get_runtime().get_time() + kRepairTimeout;
       repair.group->result.unreadable_sources.insert(sender);
       repair.unreadable_links.push_back(host_.get_link(sender));
     }
@@ -168,21 +179,31 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
   }
 }
 
-void BlockRepairer::send_request(uint64_t request_id, Repair& repair, PeerLink& link) {
+void BlockRepairer::send_request(uint64_t request_id, Repair& repair,
+                                 const std::shared_ptr<PeerLink>& link) {
   const BlockRequest request{repair.volume, request_id, repair.block.block, repair.block.version};
-  if (!repair.group->is_background) return link.send(request);
-  const uint64_t session = link.get_session();
-  if (session == 0 || std::exchange(repair.request_sessions[link.get_peer()], session) == session)
+  if (!repair.group->is_background)
+    return request_queues_.try_emplace(link->get_peer(), link).first->second.add_request(request);
+  const uint64_t session = link->get_session();
+  if (session == 0 || std::exchange(repair.request_sessions[link->get_peer()], session) == session)
     return;
-  link.send(
+  link->send(
       BackgroundBlockRequest{request, host_.get_runtime().get_time().time_since_epoch().count()});
 }
 
-// Requests are repeated because a link may be new, or a source's watermark may lag.
+bool BlockRepairer::is_request_progressing(uint64_t request_id, MonotonicTime now) const {
+  return std::ranges::any_of(request_queues_, [&](const auto& entry) {
+    return entry.second.is_pending(request_id) &&
+           entry.second.get_last_reply_time() > now - kRepairTimeout;
+  });
+}
+
+// A request is repeated after its session has ended, and after a reply that settles nothing.
 void BlockRepairer::poll() {
   const MonotonicTime now = host_.get_runtime().get_time();
   std::vector<std::pair<uint64_t, RepairOutcome>> finished;
   std::vector<uint64_t> reread_ids;
+  std::set<DiskId> foreground_sources;
   size_t background_count = 0;
   for (auto& [request_id, repair] : repairs_) {
     if (repair.is_local) {
@@ -196,7 +217,8 @@ void BlockRepairer::poll() {
                                                            repair.request_sessions.empty());
     const MonotonicTime deadline =
         may_await_budget ? group.progress_time + kBackgroundRepairTimeout : repair.deadline;
-    if (now >= deadline || std::ranges::none_of(links, &PeerLink::is_reachable)) {
+    if ((now >= deadline && !is_request_progressing(request_id, now)) ||
+        std::ranges::none_of(links, &PeerLink::is_reachable)) {
       finished.emplace_back(request_id, repair.unanswered_links.empty()
                                             ? RepairOutcome::kLost
                                             : RepairOutcome::kUnavailable);
@@ -207,16 +229,34 @@ void BlockRepairer::poll() {
         continue;
       }
       repair.is_requested = true;
-      for (const auto& link : links) send_request(request_id, repair, *link);
+      for (const auto& link : links) {
+        if (!group.is_background) foreground_sources.insert(link->get_peer());
+        if (now < deadline) send_request(request_id, repair, link);
+      }
     }
   }
   if (repairs_.size() > finished.size()) poll_timer_->start(kHeartbeatInterval);
   for (const auto& [request_id, outcome] : finished) finish_repair(request_id, outcome);
+  std::erase_if(request_queues_,
+                [&](const auto& entry) { return !foreground_sources.contains(entry.first); });
+  for (auto& [source, queue] : request_queues_) queue.send_requests();
   for (const uint64_t request_id : reread_ids) reread_block(request_id);
+}
+
+void BlockRepairer::finish_repaired_block(uint64_t request_id) {
+  const BlockKey key = repairs_.at(request_id).get_key();
+  std::set<uint64_t> request_ids = {request_id};
+  for (auto entry = foreground_ids_.lower_bound({key, 0});
+       entry != foreground_ids_.end() && entry->first == key; ++entry) {
+    request_ids.insert(entry->second);
+  }
+  for (const uint64_t id : request_ids) finish_repair(id, RepairOutcome::kRepaired);
 }
 
 void BlockRepairer::finish_repair(uint64_t request_id, RepairOutcome outcome) {
   const Repair repair = std::move(repairs_.extract(request_id).mapped());
+  foreground_ids_.erase({repair.get_key(), request_id});
+  for (auto& [source, queue] : request_queues_) queue.cancel_request(request_id);
   RepairResult& result = repair.group->result;
   result.outcome = std::max(result.outcome, outcome);
   if (outcome != RepairOutcome::kUnavailable) {

@@ -4,9 +4,11 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "common/lifetime.h"
+#include "replication/repair/block_request_queue.h"
 #include "replication/replica_host.h"
 #include "rpc/peer_messages.h"
 #include "rpc/repair_messages.h"
@@ -72,7 +74,11 @@ class BlockRepairer {
     MonotonicTime progress_time{};
   };
 
+  using BlockKey = std::tuple<VolumeId, uint64_t, Sequence>;
+
   struct Repair {
+    BlockKey get_key() const { return {volume, block.block, block.version}; }
+
     VolumeId volume{};
     DamagedBlock block;
     std::vector<std::shared_ptr<PeerLink>> unanswered_links;
@@ -89,7 +95,12 @@ class BlockRepairer {
 
   void start_repairs(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                      const std::vector<DiskId>& sources, Callback callback, bool is_background);
-  void send_request(uint64_t request_id, Repair& repair, PeerLink& link);
+  void send_request(uint64_t request_id, Repair& repair, const std::shared_ptr<PeerLink>& link);
+  // Whether a source that keeps replying has yet to reach this foreground request.
+  bool is_request_progressing(uint64_t request_id, MonotonicTime now) const;
+  void apply_reply(DiskId sender, const BlockReply& reply, Buffer data);
+  // Also finishes the foreground repairs of the same version, such as those of a repeated read.
+  void finish_repaired_block(uint64_t request_id);
   // Looks for one version in this store. The callback may run inside the call.
   void find_block(VolumeId volume, DamagedBlock block,
                   const std::function<void(BlockOutcome, Buffer)>& callback);
@@ -100,6 +111,8 @@ class BlockRepairer {
   ReplicaHost& host_;
   BackgroundSender background_sender_;
   std::map<uint64_t, Repair> repairs_;
+  std::set<std::pair<BlockKey, uint64_t>> foreground_ids_;  // An index of repairs_.
+  std::map<DiskId, BlockRequestQueue> request_queues_;
   uint64_t last_request_id_;
   uint64_t repaired_count_ = 0;
   std::unique_ptr<Timer> poll_timer_;
