@@ -4,7 +4,8 @@
 build_packages=(
   ccache cmake g++ ninja-build protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libprotobuf-dev
-  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nettle-dev
+  nlohmann-json3-dev
 )
 # What `buddy cluster` and `buddy drill` run.
 runtime_packages=(

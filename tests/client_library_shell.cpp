@@ -45,6 +45,9 @@ std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
     volumes.at(name).read(0, sector);
   } else if (command == "write") {
     volumes.at(name).write(0, sector);
+  } else if (command == "write_async") {
+    sector.fill(std::byte{'w'});
+    volumes.at(name).write_async(0, sector, [](const std::optional<buddy::api::Error>&) {});
   } else if (command == "write_async_and_detach") {
     volumes.at(name).write_async(0, sector, [](const std::optional<buddy::api::Error>&) {});
     volumes.at(name).detach();
@@ -78,8 +81,9 @@ int main(int argument_count, char** arguments) {
     std::cerr << "usage: client_library_shell CONFIG_FILE IO_TIMEOUT_SECONDS\n";
     return 2;
   }
+  // It is destroyed after every exit handler that the library's dependencies register.
+  static std::map<std::string, Volume> volumes;
   Client client(arguments[1], std::chrono::seconds(std::stoi(arguments[2])));
-  std::map<std::string, Volume> volumes;
   for (std::string command, name; std::cin >> command >> name;) {
     try {
       std::cout << run_command(client, volumes, command, name) << '\n' << std::flush;

@@ -156,3 +156,15 @@ def test_destructor_returns_although_a_callback_resubmits_after_every_error(star
     assert client.process.poll() is None
     with check_known_bug():
         assert has_output
+
+
+def test_static_volume_reconnects_and_finishes_its_write_during_exit(cluster, start_client):
+    client = start_client()
+    client.attach_volume("disk")
+    servers = cluster.get_processes("server")
+    cluster.kill(*servers)
+    assert client.call_method("write_async", "disk") == "ok"
+    client.process.stdin.close()
+    cluster.start(*servers)
+    assert client.process.wait(120) == 0
+    assert cluster.read_volume("disk", 512) == b"w" * 512

@@ -1,2 +1,2 @@
-add_component(rpc buddy_health OpenSSL::Crypto protobuf::libprotobuf)
+add_component(rpc buddy_health nettle OpenSSL::Crypto protobuf::libprotobuf)
 add_protobuf_sources(buddy_rpc)

@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include <openssl/hmac.h>
+#include <nettle/hmac.h>
 #include <openssl/rand.h>
 #include <boost/algorithm/hex.hpp>
 
@@ -17,11 +17,14 @@ constexpr std::string_view kClientLabel = "buddy-client-key-v1";
 
 }  // namespace
 
+// Not OpenSSL's HMAC: that uses global state which exit() frees while a client's thread still runs.
 Digest compute_hmac(const Credential& credential, ByteSpan message) {
+  hmac_sha256_ctx context{};
+  hmac_sha256_set_key(&context, credential.key.size(),
+                      reinterpret_cast<const uint8_t*>(credential.key.data()));
+  hmac_sha256_update(&context, message.size(), reinterpret_cast<const uint8_t*>(message.data()));
   Digest digest;
-  CHECK(HMAC(EVP_sha256(), credential.key.data(), credential.key.size(),
-             reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-             reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
+  hmac_sha256_digest(&context, digest.size(), reinterpret_cast<uint8_t*>(digest.data()));
   return digest;
 }
 
