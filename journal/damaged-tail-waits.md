@@ -30,7 +30,11 @@ checker stops at once: the controller records the absent partner as holding a ve
 
 In `IncompletePairServesWhileRecopyIsPaused` no reachable copy is complete, and a budget of 0 forbids the fill. Exempting the fill would
 break the budget in a large outage, which is when it matters. Reading each block from the copy that covers its latest version would be a
-second read protocol.
+second read protocol. Neither was built.
+
+Only `volume show` named the budget. `buddy status` said "no reachable member is complete", beside the same `recopy_paused` warning as for
+a harmless pause. The volume's reason now names the budget, and the critical finding `volumes_wait_for_budget` names the command. Both
+appear only if the running copies cover the history, so that a budget would help. Test: `StatusNamesTheBudgetOnlyWhileItStopsAVolume`.
 
 In `RetainedCopyServesIfBothTailsOfAnIncompletePairAreDamaged`, neither member can repair the other, so `start_sequence` rises. The retained
 copy probably has those entries, but a tail beyond `keep_through` may have diverged, and entries carry no epoch that would disprove it.

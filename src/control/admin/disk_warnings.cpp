@@ -160,6 +160,25 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
                  "then run `buddy vouch --clear-report`");
 }
 
+void describe_blocked_volumes(proto::ClusterStatus& status) {
+  for (const proto::ReasonCount& reason : status.reasons()) {
+    if (reason.reason() == kPausedRecopyReason) {
+      add_finding(status, proto::VERDICT_CRITICAL, "volumes_wait_for_budget",
+                  fmt::format("a budget of 0 keeps {} volume(s) from serving, such as {}: run "
+                              "`buddy budget set` with a rate above 0, or bring back their "
+                              "complete copies",
+                              reason.volume_count(), reason.example_volume()));
+    } else if (reason.reason() == kDivergedSpareReason) {
+      add_finding(status, proto::VERDICT_CRITICAL, "volumes_wait_for_spare",
+                  fmt::format("{0} volume(s) need a buddy, such as {1}, but each spare server "
+                              "holds a diverged copy: start or add another server, or save the "
+                              "store that `buddy volume confirm {1}` names and then run `buddy "
+                              "volume confirm {1} --force`",
+                              reason.volume_count(), reason.example_volume()));
+    }
+  }
+}
+
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                              proto::ClusterStatus& status) {
   add_warnings("snapshot_space_low", list_rebuild_warnings(state, monitor), status);
@@ -195,6 +214,10 @@ void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status)
     warnings.push_back(fmt::format("server {} is refused: {}", quote_text(name), reason));
   }
   add_warnings("server_refused", warnings, status);
+  warnings.clear();
+  for (const auto& [disk, reason] : registrar.get_retention_reasons())
+    warnings.push_back(fmt::format("on its previous disk {:016x}, {}", disk, reason));
+  add_warnings("previous_disk_needed", warnings, status);
 }
 
 }  // namespace buddy

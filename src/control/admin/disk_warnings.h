@@ -14,11 +14,15 @@ void describe_damaged_exports(const ClusterState& state, const Volume& volume,
 // Adds the findings about volumes that wait for a vouch, from `status.reasons`, and about those
 // that have diverged after one.
 void describe_restarts(const ClusterState& state, proto::ClusterStatus& status);
+// Adds the findings about volumes that wait for a budget or for a spare server, from
+// `status.reasons`.
+void describe_blocked_volumes(proto::ClusterStatus& status);
 // Adds a warning for each of the first few disks with snapshots that are nearly full, or lack the
 // headroom for a volume's next snapshot, and for volumes whose snapshots prevent a rebuild.
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                              proto::ClusterStatus& status);
-// Adds a warning for each of the first few servers whose registration is being refused.
+// Adds a warning for each of the first few servers whose registration is being refused, and
+// for each superseded disk that is still needed.
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status);
 
 }  // namespace buddy

@@ -2,6 +2,7 @@
 
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/state/settings.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -10,6 +11,12 @@ namespace {
 constexpr std::string_view kDamagedBlocksReason = "a member has damaged blocks";
 constexpr VolumeHealth kUnknownHealth = {
     proto::VOLUME_UNKNOWN, "the leader has no news of a member", "that member's heartbeat"};
+constexpr VolumeHealth kPausedRecopyHealth = {proto::VOLUME_UNAVAILABLE, kPausedRecopyReason,
+                                              "a budget above 0, or a complete copy"};
+constexpr VolumeHealth kDivergedSpareHealth = {
+    proto::VOLUME_UNAVAILABLE, kDivergedSpareReason,
+    "another reachable server, or `buddy volume confirm --force`, which deletes the diverged copy",
+    /*is_recovery_blocked=*/true};
 
 VolumeHealth make_unavailable(std::string_view reason, std::string_view remedy) {
   return {proto::VOLUME_UNAVAILABLE, reason, remedy};
@@ -17,6 +24,24 @@ VolumeHealth make_unavailable(std::string_view reason, std::string_view remedy) 
 
 VolumeHealth make_degraded(std::string_view reason, std::string_view remedy) {
   return {proto::VOLUME_DEGRADED, reason, remedy};
+}
+
+bool has_diverged_spare(const ClusterState& state, const DiskPresence& disks,
+                        const Volume& volume) {
+  return std::ranges::any_of(state.list_limited_disks(volume.id), [&](const Disk* disk) {
+    return disk->has_diverged_copy(volume.id) && disks.is_running(*disk);
+  });
+}
+
+// For a volume without a usable complete member: whether a fill could complete one, but may not
+// run.
+bool is_blocked_by_budget(const ClusterState& state, const DiskPresence& disks,
+                          const Volume& volume) {
+  if (std::ranges::min(get_budgets(state.settings)) != 0) return false;
+  return is_history_covered(volume, [&](const Copy& copy) {
+    const Disk& disk = *state.disks.find(copy.disk);
+    return disks.is_running(disk) && !disks.is_hung(disk);
+  });
 }
 
 // For a started volume whose configuration does not serve.
@@ -69,9 +94,11 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   const Disk& other = disks.is_running(primary) ? buddy : primary;
   if (!volume.is_complete(survivor.id) &&
       !(volume.is_complete(other.id) && disks.is_running(other))) {
+    if (is_blocked_by_budget(state, disks, volume)) return kPausedRecopyHealth;
     return make_unavailable("no reachable member is complete", "a fill from a retained copy");
   }
   if (lacks_candidate) {
+    if (has_diverged_spare(state, disks, volume)) return kDivergedSpareHealth;
     return make_unavailable("no reachable server has space for a new buddy",
                             "a server with free space");
   }
@@ -121,6 +148,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
 
   // A hung disk with a complete partner is replaced within the stall bound.
   if (disks.is_hung(primary) && !volume.is_complete(volume.buddy)) {
+    if (is_blocked_by_budget(state, disks, volume)) return kPausedRecopyHealth;
     return make_unavailable("the disk of the only complete member hangs",
                             "that disk, or a fill from a retained copy");
   }
@@ -129,6 +157,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
     // A restore loses the start_epoch of a running process, but not the truncation of its copy.
     if (find_waiting_member(state, disks, volume) != nullptr)
       return explain_unavailability(state, disks, volume, lacks_candidate);
+    if (lacks_candidate && has_diverged_spare(state, disks, volume)) return kDivergedSpareHealth;
     return {proto::VOLUME_UNAVAILABLE, "both members run, but one gets no answer from the other",
             "a working link between the members, or from one of them to another server",
             /*is_recovery_blocked=*/true};

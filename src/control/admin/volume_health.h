@@ -18,6 +18,11 @@ inline constexpr std::string_view kWaitingMemberReason =
 inline constexpr std::string_view kTruncatedMemberReason =
     "a member restarted without its torn or damaged last writes, and its partner is absent or "
     "damaged";
+// The reasons of unavailable volumes that wait for a decision of the operator.
+inline constexpr std::string_view kDivergedSpareReason =
+    "it needs a new buddy, and each spare server holds a diverged copy of it";
+inline constexpr std::string_view kPausedRecopyReason =
+    "no reachable member is complete, and a budget of 0 has paused re-copy";
 
 struct VolumeHealth {
   proto::VolumeState state = proto::VOLUME_HEALTHY;

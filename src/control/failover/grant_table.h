@@ -63,8 +63,10 @@ class GrantTable {
   bool is_idle(VolumeId volume, Epoch epoch) const;
 
   // A request for a new buddy found no disk. The volume's next grant clears this.
-  void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }
+  void record_missing_candidate(VolumeId volume);
   bool lacks_candidate(VolumeId volume) const;
+  // Whether any volume's request has found no disk within `max_age`.
+  bool is_candidate_needed(Duration max_age) const;
 
   void erase_volume(VolumeId volume) { entries_.erase(volume); }
   void prefetch_volume(VolumeId volume) const { prefetch_object(find_entry(volume)); }
@@ -84,6 +86,7 @@ class GrantTable {
   const ClusterState& state_;
   boost::unordered_flat_map<VolumeId, Entry> entries_;
   Epoch last_epoch_{};
+  MonotonicTime missing_candidate_time_ = MonotonicTime::min();
   // By Disk::index: the grants through this epoch are revoked.
   std::vector<Epoch> revoked_epochs_;
 };

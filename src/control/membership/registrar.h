@@ -3,6 +3,10 @@
 // Admits disks, and records old, replaced and removed ones as lost. A lost disk that returns
 // unchanged is admitted again, with the copies that are still needed.
 //
+// A disk whose predecessor may hold a last copy is admitted only while a volume lacks a buddy,
+// because the predecessor's return takes that disk's copies offline. The predecessor then stays
+// recorded as an absent disk of the same event loop, until it holds no last copy.
+//
 // A new process is recorded in the log before it is accepted. From the moment that its record is
 // queued, its predecessor has no session, and the grants and fills that name the disk are void.
 // Commits that were queued earlier are applied first, and their positions already count.
@@ -42,6 +46,8 @@ class Registrar {
   const std::map<std::string, uint32_t>& get_loop_counts() const { return loop_counts_; }
   // The reason for each server that is being refused, by the name that it gave.
   std::map<std::string, std::string> list_refusals() const;
+  // Why each superseded disk is not recorded as lost.
+  const std::map<DiskId, std::string>& get_retention_reasons() const { return retention_reasons_; }
 
  private:
   struct Refusal {
@@ -68,9 +74,11 @@ class Registrar {
   void record_process(ConnectionId connection, const proto::ServerMessage& message,
                       bool is_empty_start = false);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
-  // Records as lost the disks of event loops that their server no longer has. One that may hold a
-  // last copy stays absent, and is checked again.
+  // Records as lost the superseded disks, and those of event loops that their server no longer has.
+  // One that may hold a last copy stays absent, and is checked again.
   void retire_surplus_disks();
+  void retire_superseded_disk(const Disk& disk);
+  void retire_replaced_disk(const Disk& disk);
   // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
   // The session's process, which may only have been cut off, is then told to reopen its store.
   void fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason);
@@ -96,8 +104,9 @@ class Registrar {
   std::set<DiskId> queued_placeholders_;
   // Of each server's last accepted process.
   std::map<std::string, uint32_t> loop_counts_;
-  // The servers that may have a disk whose loop_index is beyond their loop count.
+  // The servers that may have more disks than event loops.
   std::set<std::string> surplus_check_names_;
+  std::map<DiskId, std::string> retention_reasons_;
   // The loops whose disks this leader has retired, which explains their new stores.
   std::set<std::pair<std::string, uint32_t>> retired_loops_;
   std::unique_ptr<Timer> surplus_timer_;

@@ -293,6 +293,18 @@ TEST_F(DamageWaitTest, IncompletePairServesWhileRecopyIsPaused) {
   EXPECT_TRUE(can_read_intact_block());
 }
 
+TEST_F(DamageWaitTest, StatusNamesTheBudgetOnlyWhileItStopsAVolume) {
+  create_incomplete_pair();
+  EXPECT_THAT(get_finding("volumes_unavailable"), HasSubstr("a budget of 0"));
+  EXPECT_THAT(get_finding("volumes_wait_for_budget"), HasSubstr("buddy budget set"));
+  // No budget helps without the source of the fill.
+  cluster->isolate_process(*old_buddy);
+  cluster->run_for(5s);
+  EXPECT_NE(get_finding("volumes_unavailable"), "");
+  EXPECT_EQ(get_finding("volumes_wait_for_budget"), "");
+  EXPECT_EQ(cluster->get_fill_bytes(), 0U);
+}
+
 TEST_F(DamageWaitTest, RetainedCopyServesIfBothTailsOfAnIncompletePairAreDamaged) {
   SimulatedServer& new_buddy = create_incomplete_pair();
   get_client().kill();

@@ -78,15 +78,15 @@ class RestartedMemberTest : public ScenarioTest {
     ASSERT_TRUE(cluster->write_blocks(volume, 4));
   }
 
-  // The message of the finding with `code`, or "".
-  std::string get_finding(std::string_view code) {
-    proto::AdminRequest request;
-    request.mutable_get_status();
-    const proto::AdminReply reply = cluster->execute_request(request).value();
-    for (const proto::Finding& finding : reply.status().findings()) {
-      if (finding.code() == code) return finding.message();
+  // Only old_buddy, which is the primary, and old_primary with its diverged copy keep running.
+  void crash_spares_without_diverged_copy() {
+    vouch_for_old_disk();
+    old_primary->start();
+    ASSERT_TRUE(
+        cluster->run_until([&] { return cluster->get_state().diverged_volumes.contains(volume); }));
+    for (SimulatedServer& server : cluster->get_servers()) {
+      if (&server != old_buddy && &server != old_primary) cluster->crash_server(server);
     }
-    return "";
   }
 
   bool confirm_volume(bool is_forced = false) {
@@ -284,18 +284,24 @@ TEST_F(RestartedMemberTest, ForcedConfirmationFreesTheOnlySpareOfItsDivergedCopy
 }
 
 TEST_F(RestartedMemberTest, WriteSucceedsAlthoughTheOnlySpareHasADivergedCopy) {
-  vouch_for_old_disk();
-  old_primary->start();
-  ASSERT_TRUE(
-      cluster->run_until([&] { return cluster->get_state().diverged_volumes.contains(volume); }));
-  for (SimulatedServer& server : cluster->get_servers()) {
-    if (&server != old_buddy && &server != old_primary) cluster->crash_server(server);
-  }
+  crash_spares_without_diverged_copy();
   const bool has_written = cluster->write_blocks(volume, 5).has_value();
   Result<>& verdict = cluster->get_observations().verdict;
   if (!verdict && verdict.error().message.starts_with("stall bound:")) verdict = {};
   check_known_failure(has_written,
                       "a server with a diverged copy accepts no other copy of that volume");
+}
+
+TEST_F(RestartedMemberTest, StatusNamesADivergedSpareAndANewServerEndsTheWait) {
+  crash_spares_without_diverged_copy();
+  const uint64_t diverged_bytes = get_stored_bytes(*old_primary);
+  cluster->run_for(10s);
+  EXPECT_THAT(get_finding("volumes_unavailable"), HasSubstr("holds a diverged copy"));
+  EXPECT_THAT(get_finding("volumes_wait_for_spare"), HasSubstr("add another server"));
+  cluster->add_server();
+  EXPECT_LT(measure_write(5), 2s);
+  EXPECT_EQ(get_finding("volumes_wait_for_spare"), "");
+  EXPECT_EQ(get_stored_bytes(*old_primary), diverged_bytes);
 }
 
 // The backup still has the limit that the lost control log had cleared.

@@ -137,6 +137,17 @@ class ScenarioTest : public testing::Test {
     return cluster->execute_request(request).has_value();
   }
 
+  // The message of the finding with `code`, or "".
+  std::string get_finding(std::string_view code) {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    const proto::AdminReply reply = cluster->execute_request(request).value();
+    for (const proto::Finding& finding : reply.status().findings()) {
+      if (finding.code() == code) return finding.message();
+    }
+    return "";
+  }
+
   // Returns the error message, or nothing on success.
   std::string confirm_restore() {
     proto::AdminRequest request;
