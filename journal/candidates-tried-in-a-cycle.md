@@ -16,4 +16,9 @@ one disk of every server. The leader starts about 16,000 of those connections in
 servers. A tenth waits, so the stall bound is still not met if many members at once reach neither a partner nor their rack.
 This was measured with 300 simulated servers, not with 2,000.
 
-**Tests.** `PartialPartitionTest.MemberFindsItsOnlyCandidate*`.
+**The turns were not fair.** A free turn went to the next request, which was usually that of the member whose turn had just ended. With 512
+scripted servers and 32 turns at a time, only 46 of 80 isolated members had probed after 15 s. The oldest last probe now goes first, and all 80
+have. Repeated probes use only half of the turns, so members that reach nobody do not delay one that has just lost its partners. They
+may need twice as long to find a repaired link. The limit itself stays: without it, 2,000 isolated members would get 4 million addresses.
+
+**Tests.** `PartialPartitionTest.MemberFindsItsOnlyCandidate*` and `CandidateProbesTest`.

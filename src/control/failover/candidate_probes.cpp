@@ -9,6 +9,8 @@ namespace {
 
 // Of all members that probe every server of a large cluster.
 constexpr size_t kMaxFleetConnectionCount = 16'384;
+// A member that waits for its turn repeats its request within this time.
+constexpr Duration kRequestLifetime = 2 * kReportRepeatInterval;
 // One silent link is the fault of that pair alone.
 constexpr int64_t kMinSilentPeerCount = 2;
 
@@ -39,7 +41,7 @@ void CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
   }
   const bool is_large = state.disks.size() > kMaxProbedDiskCount;
   const bool has_probed_rack = now < next_request_time + kStallBound;
-  const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe();
+  const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe(member);
   next_request_time = now + (probes_fleet ? kStallBound : kReportRepeatInterval);
   std::vector<bool> is_server_probed(state.servers.size());
   for (const Disk* disk : state.disks_by_index) {
@@ -58,12 +60,22 @@ void CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
 }
 
 // A member keeps its probed links for kStallBound.
-bool CandidateProbes::try_start_fleet_probe() {
+bool CandidateProbes::try_start_fleet_probe(const Disk& member) {
   const MonotonicTime now = context_.runtime.get_time();
-  std::erase_if(fleet_probe_end_times_, [now](MonotonicTime end_time) { return end_time <= now; });
-  if (fleet_probe_end_times_.size() * context_.state.servers.size() >= kMaxFleetConnectionCount)
+  std::erase_if(fleet_probers_,
+                [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  FleetProber& prober = fleet_probers_[member.id];
+  prober.expiry_time = now + kRequestLifetime;
+  // Those that are probing, or whose last probe is older.
+  const size_t preceding_count = std::ranges::count_if(fleet_probers_, [&](const auto& entry) {
+    const MonotonicTime end_time = entry.second.probe_end_time;
+    return end_time > now || end_time < prober.probe_end_time;
+  });
+  const bool is_first = prober.probe_end_time == MonotonicTime::min();
+  if (preceding_count * context_.state.servers.size() >=
+      kMaxFleetConnectionCount / (is_first ? 1 : 2))
     return false;
-  fleet_probe_end_times_.push_back(now + kStallBound);
+  prober = {now + kStallBound, now + kStallBound + kRequestLifetime};
   return true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "control/membership/server_sessions.h"
@@ -18,7 +19,8 @@ bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& me
 // then list the reachable ones.
 //
 // Above kMaxProbedDiskCount disks, a partition would open too many connections that way. A member
-// then probes its own rack first. If that fails, a few members at a time probe every server.
+// then probes its own rack first. If that fails, a few members at a time probe every server. They
+// take turns, and repeated probes leave half of that capacity to first ones.
 class CandidateProbes {
  public:
   CandidateProbes(LeaderContext& context, ServerSessions& sessions)
@@ -31,12 +33,19 @@ class CandidateProbes {
                       const proto::ServerMessage& message);
 
  private:
-  bool try_start_fleet_probe();
+  // A member that needs to probe every server.
+  struct FleetProber {
+    MonotonicTime probe_end_time = MonotonicTime::min();  // Of its last probe, if any.
+    // It has found a candidate or stopped if it makes no further request before this time.
+    MonotonicTime expiry_time{};
+  };
+
+  bool try_start_fleet_probe(const Disk& member);
 
   LeaderContext& context_;
   ServerSessions& sessions_;
   std::vector<MonotonicTime> next_request_times_;  // By Disk::index.
-  std::vector<MonotonicTime> fleet_probe_end_times_;
+  std::map<DiskId, FleetProber> fleet_probers_;
 };
 
 }  // namespace buddy

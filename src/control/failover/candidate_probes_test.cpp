@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+// At this size, 32 members at a time may probe every server.
+constexpr size_t kServerCount = 512;
+
+// Members that reach the leader but none of their peers.
+class CandidateProbesTest : public testing::Test, public FakeCluster {
+ protected:
+  struct Member {
+    FakeServer* server;
+    const Volume* volume;
+    size_t fleet_probe_count = 0;
+  };
+
+  CandidateProbesTest() : FakeCluster(kServerCount) {
+    create_volumes("v", 200);
+    std::map<DiskId, const Volume*> volumes_by_primary;
+    for (const auto& [id, volume] : get_state().volumes)
+      volumes_by_primary[volume.primary] = &volume;
+    for (const auto& [disk, volume] : volumes_by_primary)
+      members.push_back({&get_server(disk), volume});
+  }
+
+  // The first `member_count` members repeat their reports for `duration`, always in the same order.
+  void send_reports(size_t member_count, Duration duration) {
+    CHECK_LE(member_count, members.size());
+    const std::span senders(members.data(), member_count);
+    for (Duration elapsed{}; elapsed < duration; elapsed += kHeartbeatInterval) {
+      for (const Member& member : senders) {
+        member.server->received.Clear();
+        member.server->send(parse_message<proto::ServerMessage>(
+            "partner_requests <volume: {} known_epoch: {} attempt: {} {}> "
+            "unreachable_peers: [{}, {}]",
+            member.volume->id, member.volume->epoch, ++last_attempt, kUnreachablePartner,
+            member.volume->buddy, members.back().server->get_disk()));
+        world.run_for(1ms);
+      }
+      world.run_for(kHeartbeatInterval - 1ms * static_cast<int64_t>(member_count));
+      for (Member& member : senders) {
+        if (member.server->received.probed_disks_size() == kServerCount - 1)
+          ++member.fleet_probe_count;
+      }
+    }
+  }
+
+  std::vector<Member> members;
+  uint64_t last_attempt = 1000;
+};
+
+TEST_F(CandidateProbesTest, EveryWaitingMemberGetsItsTurn) {
+  const auto count_probing_members = [&] {
+    return std::ranges::count_if(members, &Member::fleet_probe_count);
+  };
+  send_reports(/*member_count=*/80, 4s);
+  EXPECT_EQ(count_probing_members(), 32);
+  send_reports(/*member_count=*/80, 11s);
+  EXPECT_EQ(count_probing_members(), 80);
+}
+
+TEST_F(CandidateProbesTest, RepeatedProbesDoNotDelayTheFirstOfAnotherMember) {
+  send_reports(/*member_count=*/32, 8s);
+  send_reports(/*member_count=*/33, 1600ms);
+  EXPECT_EQ(members[32].fleet_probe_count, 1U);
+}
+
+}  // namespace
+}  // namespace buddy::control_testing
