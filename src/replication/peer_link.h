@@ -35,8 +35,12 @@ class PeerLink {
   // Of the peer's disk.
   virtual SpaceShortage get_space_shortage() const = 0;
   virtual UnreservedWindow& get_unreserved_window() = 0;
-  // The frames that have arrived for any volume, which excludes pings and echoes.
-  virtual uint64_t get_received_message_count() const = 0;
+  // Counts the frames of any volume that show a moving queue of blocks: those that carry a block,
+  // answer a prepare, or acknowledge a change of blocks. A peer may answer all others although its
+  // store admits no write.
+  virtual uint64_t get_block_progress_count() const = 0;
+  // The peer has acknowledged an entry that changes blocks.
+  virtual void record_block_progress() = 0;
 
   // Sends a heartbeat at the end of this loop iteration, and notifies the replica of `volume` when
   // get_echoed_number() has reached the result. Every Leave that the peer has sent in the current

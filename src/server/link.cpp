@@ -199,7 +199,8 @@ void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
                proto::ServerCondition_IsValid(static_cast<int>(heartbeat.condition));
     if (is_valid) handle_heartbeat(heartbeat);
   } else {
-    ++received_message_count_;
+    if (frame.payload.size() >= kBlockBytes || frame.type == FrameType::kPrepareReply)
+      record_block_progress();
     is_valid = context_.on_frame(acquire_handle(), frame);
   }
   if (!is_valid) {

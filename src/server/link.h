@@ -44,7 +44,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   Health get_health() const override;
   bool is_reachable() const override { return monitor_.get_health() != Health::kUnreachable; }
   Duration get_detection_time() const override { return monitor_.get_detection_time(); }
-  uint64_t get_received_message_count() const override { return received_message_count_; }
+  uint64_t get_block_progress_count() const override { return block_progress_count_; }
+  void record_block_progress() override { ++block_progress_count_; }
   bool is_lagging() const override { return monitor_.is_lagging(); }
   Duration get_round_trip() const override { return monitor_.get_round_trip(); }
   bool is_connecting() const override { return monitor_.is_connecting(); }
@@ -121,7 +122,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   std::weak_ptr<PeerLink> handle_;
   MonotonicTime last_needed_time_;
 
-  uint64_t received_message_count_ = 0;
+  uint64_t block_progress_count_ = 0;
   uint64_t ping_count_ = 0;
   uint64_t echoed_number_ = 0;
   std::deque<std::pair<uint64_t, VolumeId>> echo_waiters_;

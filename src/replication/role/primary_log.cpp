@@ -61,8 +61,8 @@ void PrimaryLog::update_stall_duration() {
   const MonotonicTime now = runtime_.get_time();
   // A pause of this process is no evidence against the buddy.
   const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kHeartbeatInterval);
-  const uint64_t message_count = link_->get_received_message_count();
-  if (std::exchange(polled_message_count_, message_count) != message_count ||
+  const uint64_t progress_count = link_->get_block_progress_count();
+  if (std::exchange(polled_progress_count_, progress_count) != progress_count ||
       buddy_durable_sequence_ >= get_copy().get_last_sequence()) {
     stall_duration_ = {};
   } else if (link_->get_health() == Health::kHealthy && !link_->is_lagging()) {
@@ -160,9 +160,14 @@ void PrimaryLog::send_entry(const LogEntry& entry) {
 }
 
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {
-  buddy_durable_sequence_ =
-      std::max(buddy_durable_sequence_, std::min(durable_sequence, get_copy().get_last_sequence()));
-  link_wait_.set_active(buddy_durable_sequence_ < get_copy().get_last_sequence());
+  const CopyState& copy = get_copy();
+  while (buddy_durable_sequence_ < std::min(durable_sequence, copy.get_last_sequence())) {
+    const Sequence sequence = ++buddy_durable_sequence_;
+    stall_duration_ = {};
+    if (sequence > copy.watermark && changes_blocks(copy.tail[sequence - copy.watermark - 1].kind))
+      link_->record_block_progress();
+  }
+  link_wait_.set_active(buddy_durable_sequence_ < copy.get_last_sequence());
   commit_entries();
 }
 

@@ -54,7 +54,7 @@ class PrimaryLog {
   // The write or zeroing that a full buddy has left unstored for kFullBuddyTimeout, or null. Every
   // later entry waits for it, so the epoch must end.
   const LogEntry* find_blocking_entry() const;
-  // For kStalledBuddyTimeout, the buddy has lacked an entry and sent no message for any volume,
+  // For kStalledBuddyTimeout, the buddy has lacked an entry and moved no block of any volume,
   // although it echoes pings in time and reports a healthy disk. No queue explains that.
   bool is_buddy_stalled() const;
 
@@ -99,7 +99,7 @@ class PrimaryLog {
   // When poll() last found that the buddy was not full, lacked nothing, or had progressed.
   MonotonicTime unblocked_time_ = runtime_.get_time();
   Sequence polled_buddy_sequence_ = 0;
-  uint64_t polled_message_count_ = 0;
+  uint64_t polled_progress_count_ = 0;
   MonotonicTime poll_time_ = runtime_.get_time();
   Duration stall_duration_{};
   Sequence sent_watermark_;
