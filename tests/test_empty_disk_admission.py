@@ -24,6 +24,7 @@ def test_empty_disk_ends_the_stall_of_a_volume_without_a_buddy(create_cluster, i
         cluster.write_volume(name, OLD_DATA)
     waiting_name = names[frozenset(("server-1", "server-2"))]
     export = TimedExport(cluster, waiting_name, timeout_seconds=20)
+    cluster.wait_until_healthy()
     # Paused controllers cannot replace the first server before the second has ended.
     controllers = list(cluster.get_processes("controller"))
     cluster.pause(*controllers)

@@ -1,5 +1,7 @@
 // Partitions that leave the holder a path to only some of the pairs that the servers can form.
 
+#include <gmock/gmock.h>
+
 #include "simulator/scenarios/stall_fixture.h"
 
 namespace buddy {
@@ -132,6 +134,20 @@ TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateInAnotherRackAmong300Ser
     const auto& options = server->get_loop_options().front();
     return options.zone == primary.zone && options.rack != primary.rack;
   }));
+  EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
+}
+
+// No failover helps, because the holder reaches no complete copy.
+TEST_F(PartialPartitionTest, DrainEndsTheWaitOfAHolderThatReachesNeitherMember) {
+  start_cluster(make_stall_options(/*server_count=*/4));
+  partition_processes(get_client(), *old_primary);
+  partition_processes(get_client(), *old_buddy);
+  submit_write(3);
+  cluster->run_for(20s);
+  EXPECT_THAT(get_finding("volumes_unavailable"), testing::HasSubstr("reaches neither member"));
+  EXPECT_EQ(cluster->get_fill_bytes(), 0U);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }));
   EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
 }
 
