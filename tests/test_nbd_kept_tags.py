@@ -6,8 +6,8 @@ import pytest
 
 from gateways import Gateway
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
+from raw_nbd import RawClient
 
 
 @pytest.fixture
@@ -42,15 +42,21 @@ def idle_source(cluster, source_gateway):
 
 
 @pytest.fixture
-def moved_source(cluster, source_gateway):
-    """A connected guest that has only read, and whose tag wrote last through another gateway."""
-    with Gateway(cluster) as former_gateway:
-        with start_qemu(former_gateway, export_name="disk+vm") as killed_guest:
+def former_gateway(cluster):
+    """The tag wrote last through it, from a guest that has been killed."""
+    with Gateway(cluster) as gateway:
+        with start_qemu(gateway, export_name="disk+vm") as killed_guest:
             assert killed_guest.write(0x11)
         wait_until(lambda: is_writable(cluster), "former_gateway has detached")
-        with start_qemu(source_gateway, export_name="disk+vm") as source:
-            assert "read 4096/4096" in source.run("read 0 4k")
-            yield source
+        yield gateway
+
+
+@pytest.fixture
+def moved_source(former_gateway, source_gateway):
+    """A connected guest that has only read, and whose tag wrote last through `former_gateway`."""
+    with start_qemu(source_gateway, 30, "disk+vm") as source:
+        assert "read 4096/4096" in source.run("read 0 4k")
+        yield source
 
 
 def is_writable(cluster):
@@ -99,14 +105,52 @@ def test_handover_of_a_moved_source_uses_up_a_renewed_permit(cluster, destinatio
     assert not has_other_written
 
 
-@known_bug("only a session that has written becomes an idle holder")
-@pytest.mark.usefixtures("moved_source")
-def test_moved_guest_is_an_idle_holder_after_a_gateway_restart(cluster, source_gateway):
-    source_gateway.stop()
+def close_connections(cluster):
+    cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+
+
+@pytest.mark.parametrize("end_gateway", [Gateway.stop, Gateway.kill])
+def test_moved_guest_is_an_idle_holder_after_a_gateway_restart(cluster, source_gateway,
+                                                               moved_source, end_gateway):
+    end_gateway(source_gateway)
     source_gateway.start()
-    has_other_written = try_write(cluster.get_uri("disk+other"), 0xaa)
-    with check_known_bug():
-        assert not has_other_written
+    assert not try_write(cluster.get_uri("disk+other"), 0xaa)
+    assert not try_write(source_gateway.get_uri("disk+third"), 0xaa)
+    assert moved_source.write(0x12)
+
+
+def test_moved_guest_is_an_idle_holder_from_a_resize_until_it_ends(cluster, moved_source):
+    close_connections(cluster)
+    assert not try_write(cluster.get_uri("disk+other"), 0xaa)
+    moved_source.process.kill()
+    moved_source.process.wait()
+    assert is_writable(cluster)
+
+
+@pytest.mark.usefixtures("moved_source")
+def test_tag_of_an_idle_moved_guest_continues_through_another_gateway(cluster):
+    close_connections(cluster)
+    wait_until(lambda: try_write(cluster.get_uri("disk+vm"), 0x12), "the tag has written")
+
+
+@pytest.mark.usefixtures("moved_source")
+def test_idle_moved_guest_yields_to_a_forced_rollback(cluster):
+    cluster.run("snapshot", "create", "disk@old")
+    close_connections(cluster)
+    wait_until(lambda: cluster.run("volume", "rollback", "disk@old", "--force",
+                                   check=False).returncode == 0, "the rollback has succeeded")
+
+
+@pytest.mark.usefixtures("former_gateway")
+def test_moved_client_that_has_closed_is_no_idle_holder_after_a_gateway_restart(cluster):
+    with Gateway(cluster, name="direct", multi_connection="direct") as gateway:
+        with RawClient(gateway.address) as client:
+            assert client.open_export("disk+vm")
+            assert not is_writable(cluster)
+        wait_until(lambda: is_writable(cluster), "the gateway has seen the close")
+        gateway.stop()
+        gateway.start()
+        assert try_write(gateway.get_uri("disk+other"), 0xaa)
 
 
 @pytest.mark.usefixtures("moved_source")

@@ -6,7 +6,6 @@ import pytest
 
 from gateways import Gateway
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
 
 EXPORT_NAME = "disk+vm"
@@ -63,17 +62,17 @@ def migrate_during_first_write(cluster, source, destination_gateway):
         return destination.write(0x33)
 
 
-@known_bug("the first gateway continues the killed source's session, without a standby's claim")
-def test_guest_migrates_back_to_the_gateway_of_its_killed_source(cluster, gateways):
+@pytest.mark.parametrize("command", ["write", "read"])
+def test_guest_migrates_back_to_the_gateway_of_its_killed_source(cluster, gateways, command):
     with start_qemu(gateways[0], export_name=EXPORT_NAME) as source:
-        assert source.write(0x11)
+        assert "4096/4096" in source.run(f"{command} 0 4k")
         allow_handover(cluster)
         with start_qemu(gateways[1], export_name=EXPORT_NAME) as guest:
             source.process.kill()
+            source.process.wait()
             wait_until_detached(cluster, gateways[0])
             has_destination_written = migrate_during_first_write(cluster, guest, gateways[0])
-    with check_known_bug():
-        assert has_destination_written
+    assert has_destination_written
 
 
 def test_second_permit_survives_the_first_write_of_the_first_destination(cluster, gateways):
@@ -87,12 +86,20 @@ def test_second_permit_survives_the_first_write_of_the_first_destination(cluster
     assert has_destination_written
 
 
-@known_bug("the first gateway resumes the tag's broken session without a check for other writers")
-@pytest.mark.usefixtures("moved_guest")
-def test_second_guest_with_the_tag_cannot_write_through_the_first_gateway(gateways):
-    has_other_written = try_write(gateways[0].get_uri(EXPORT_NAME), 0xaa)
-    with check_known_bug():
-        assert not has_other_written
+def test_second_guest_with_the_tag_cannot_write_through_the_first_gateway(gateways, moved_guest):
+    uri = gateways[0].get_uri(EXPORT_NAME)
+    assert not try_write(uri, 0xaa)
+    moved_guest.process.kill()
+    wait_until(lambda: try_write(uri, 0xbb), "the tag has written through gateways[0]")
+
+
+def test_second_guest_with_the_tag_cannot_write_through_a_gateway_where_it_only_read(
+        cluster, gateways, moved_guest):
+    moved_guest.process.kill()
+    wait_until(lambda: is_writable(cluster), "gateways[1] has released the volume")
+    with start_qemu(gateways[2], export_name=EXPORT_NAME) as guest:
+        assert not try_write(gateways[1].get_uri(EXPORT_NAME), 0xaa)
+        assert guest.write(0x12)
 
 
 @pytest.mark.usefixtures("moved_guest")

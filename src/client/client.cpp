@@ -99,7 +99,9 @@ class VolumeHandle final : public OpenVolume, public ReadSession {
 
   void announce_moved_owner(uint64_t owner, Callback<AttachmentStatus> callback) override {
     session_->set_moved_owner(owner);
-    inspect_attachment(/*is_idle=*/false, /*has_no_writer=*/false, std::move(callback));
+    session_->submit({.operation = Operation::kInspect,
+                      .callback = std::move(callback),
+                      .flags = session_->get_idle_flags()});
   }
 
   void set_reconnect_handler(std::function<void()> handler) override {

@@ -69,6 +69,7 @@ class VolumeSession final : public ServerLink::User,
   }
   const std::string& get_name() const { return name_; }
   uint64_t get_generation() const { return attach_.get_generation(); }
+  uint32_t get_idle_flags() const { return idle_flag_; }
   bool is_closed() const { return close_reason_.has_value(); }
   bool is_detaching() const { return is_detaching_; }
   // Whether a detach still waits for earlier requests.

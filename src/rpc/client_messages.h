@@ -118,9 +118,9 @@ inline constexpr uint32_t kNoWriterFlag = 128;
 // kAttach: primaries have answered kWaitingForDetach or kWaitingForWriter for
 // kClientPresenceTimeout in total, so a connected holder causes a final refusal.
 inline constexpr uint32_t kDetachWaitExpiredFlag = 256;
-// The tag or process that attached as `owner` is connected to this reader, and has not written
-// through it. Until a request without this flag, the reader keeps other writers out while that
-// owner is the last.
+// The tag or process that attached as `owner` is connected to this reader, or is its idle holder,
+// and has not written through it. Until a request without this flag, the reader keeps other writers
+// out while that owner is the last.
 inline constexpr uint32_t kMovedOwnerFlag = 512;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.

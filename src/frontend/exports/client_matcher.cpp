@@ -183,6 +183,14 @@ tl::unexpected<Error> ClientMatcher::refuse_resume(const Session& session,
   return make_refusal(match_session(session), cause);
 }
 
+Result<> ClientMatcher::check_last_writer_claim(const WriteClaim& claim) const {
+  if (get_client_kind(client_.key) != ClientKind::kTag || claim.is_granted()) return {};
+  // QEMU retries after a refusal, but not safely after a read-only reconnect.
+  return make_error(ErrorCode::kAttachedElsewhere,
+                    "export '{}' is already open with the tag {:?} through another gateway",
+                    client_.volume_name, client_.tag);
+}
+
 Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
                                                  const VolumeInfo& info) const {
   const ClientKind kind = get_client_kind(client_.key);
@@ -195,12 +203,7 @@ Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
   if (std::ranges::any_of(grant.records, [&](const ClientRecord& record) {
         return is_own(record) && is_last_writer(record);
       })) {
-    // QEMU retries after a refusal, but not safely after a read-only reconnect.
-    if (kind == ClientKind::kTag && !grant.claim.is_granted()) {
-      return make_error(ErrorCode::kAttachedElsewhere,
-                        "export '{}' is already open with the tag {:?} through another gateway",
-                        client_.volume_name, client_.tag);
-    }
+    RETURN_IF_ERROR(check_last_writer_claim(grant.claim));
     return grant.claim;
   }
   WriteClaim claim = grant.claim;

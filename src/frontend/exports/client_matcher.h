@@ -57,6 +57,8 @@ class ClientMatcher {
   // Fails if the client must be refused because of this candidate.
   Result<> check_candidate(const Session& session, const VolumeInfo& info) const;
   tl::unexpected<Error> refuse_resume(const Session& session, std::string_view cause) const;
+  // For a client that wrote last: fails if it has a tag, and its new `claim` is not granted.
+  Result<> check_last_writer_claim(const WriteClaim& claim) const;
   // The claim of the client's new session. The records of `grant` are those of other gateways and
   // of lost session files. Fails if the client must be refused because of one.
   Result<WriteClaim> restrict_claim(const ClaimGrant& grant, const VolumeInfo& info) const;

@@ -19,6 +19,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       may_be_other_reader_(session_->is_broken) {
   session_->sockets.push_back(&socket_);
   session_->awaits_first_reconnect = session_->is_idle_holder = false;
+  if (std::exchange(session_->record.has_client_closed, false)) session_->store_record();
   // For a session that was loaded from its file. The update precedes every later attach.
   context_.sessions.get_recorder().record_session(session_);
   context_.arbiter.update_moved_owner(session_->record.volume_name, export_);
@@ -27,8 +28,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
 void ExportHandle::announce_connection(Client::Callback<void> callback) {
   const bool needs_attach = is_holder() || (may_write() && is_bug_seeded("open_takes_the_volume"));
   // It clears kNoWriterFlag, and carries kMovedOwnerFlag.
-  const bool needs_inspect =
-      (needs_attach && session_->is_broken) || session_->is_moved_writer(get_volume().get_info());
+  const bool needs_inspect = (needs_attach && session_->is_broken) || is_moved_writer();
   if (!needs_attach && !needs_inspect) return callback({});
   on_announced_ = std::move(callback);
   pending_announcement_count_ = needs_attach && needs_inspect ? 2 : 1;
@@ -90,8 +90,8 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   if (std::erase(session_->sockets, &socket_) == 0) return;
   SessionRecord& record = session_->record;
   const bool is_connection_lost = end == ConnectionEnd::kBreak;
-  if (is_connection_lost && socket_.is_aborted() && session_->sockets.empty() && is_holder() &&
-      is_client_running(context_.options, record)) {
+  if (is_connection_lost && socket_.is_aborted() && session_->sockets.empty() &&
+      (is_holder() || is_moved_writer()) && is_client_running(context_.options, record)) {
     session_->is_idle_holder = true;
   }
   context_.arbiter.update_moved_owner(record.volume_name, export_);
@@ -106,6 +106,7 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   if (!session_->is_broken) return context_.sessions.remove_session(*session_);
 
   record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
+  record.has_client_closed = !session_->is_idle_holder && !context_.arbiter.is_retaining();
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
   session_->store_record();
   context_.sessions.get_recorder().record_session(session_);

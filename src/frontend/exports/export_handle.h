@@ -64,6 +64,7 @@ class ExportHandle {
   bool is_holder() const {
     return may_write() && session_->is_last_writer(get_volume().get_info());
   }
+  bool is_moved_writer() const { return session_->is_moved_writer(get_volume().get_info()); }
   void become_writer();
   void finish_waiting(const Result<>& result);
 

@@ -49,12 +49,33 @@ bool is_last_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& in
          });
 }
 
+bool has_process_ended(const GatewayOptions& options, const SessionRecord& record) {
+  return !is_anonymous(options, record) && get_peer_state(options, record) == ProcessState::kEnded;
+}
+
 // Whether `session` is that of a tag which has not written here, and whose process has ended.
 bool is_unused_tag_session(const GatewayOptions& options, const Session& session) {
   const SessionRecord& record = session.record;
   return !record.tag.empty() && record.make_client_record().has_written == 0 &&
-         session.is_durable && session.sockets.empty() && !is_anonymous(options, record) &&
-         get_peer_state(options, record) == ProcessState::kEnded;
+         session.is_durable && session.sockets.empty() && has_process_ended(options, record);
+}
+
+// Whether `client` would take over its tag's `session` from another peer.
+bool is_new_tag_user(const GatewayOptions& options, const SessionRecord& client,
+                     const Session& session) {
+  return !client.tag.empty() && session.record.role != SessionRole::kReader &&
+         session.sockets.empty() && !is_shared_export(options, client.volume_name) &&
+         !have_same_peer(session.record, client) &&
+         !(is_anonymous(options, session.record) && is_anonymous(options, client));
+}
+
+// Whether the tag's sessions at other gateways decide if `client` continues `session`.
+bool depends_on_other_gateways(const GatewayOptions& options, const SessionRecord& client,
+                               const Session& session, const VolumeInfo& info) {
+  if (!is_same_export(session.record, info)) return false;
+  return is_unused_tag_session(options, session) ||
+         (session.is_durable && session.may_write(info) &&
+          is_new_tag_user(options, client, session));
 }
 
 }  // namespace
@@ -156,15 +177,11 @@ void ExportOpener::advance_opening(Opening opening) {
         make_step_callback<AttachmentStatus>(
             opening, [opening](const auto&) { opening->is_owner_current = true; }));
   }
-  // If that tag has become the last writer elsewhere, the client gets what a gateway without a
-  // session would give it. The session's old claim would fail a migration's first write.
   if (volume != nullptr && candidates.size() == 1 &&
-      is_same_export(candidates.front()->record, info) &&
-      is_unused_tag_session(context_.options, *candidates.front())) {
+      depends_on_other_gateways(context_.options, opening->record, *candidates.front(), info)) {
     if (!opening->grant) return request_claim(opening, candidates);
-    if (is_last_writer(opening->record.key, *opening->grant, info)) {
-      if (!opening->request.is_query) context_.sessions.remove_session(*candidates.front());
-      candidates.clear();
+    if (const Result<> result = reconcile_tag_session(*opening, candidates); !result) {
+      return finish_opening(opening, tl::unexpected(result.error()));
     }
   }
   for (const auto& candidate : candidates) {
@@ -183,14 +200,36 @@ void ExportOpener::advance_opening(Opening opening) {
   start_session(opening, candidates);
 }
 
+Result<> ExportOpener::reconcile_tag_session(OpeningState& opening, SessionList& candidates) const {
+  Session& session = *candidates.front();
+  ClaimGrant& grant = opening.grant.value();
+  const VolumeInfo info = opening.target->data->get_info();
+  const bool has_written_elsewhere = is_last_writer(opening.record.key, grant, info);
+  const auto is_current = [&](const ClientRecord& record) { return record.is_current(info.owner); };
+  if (!has_written_elsewhere && std::ranges::none_of(grant.records, is_current)) return {};
+  // The session's old claim would fail a migration's first write.
+  if (has_process_ended(context_.options, session.record) &&
+      (has_written_elsewhere || grant.claim.is_under_permit())) {
+    if (session.is_last_writer(info)) grant.records.push_back(session.record.make_client_record());
+    if (!opening.request.is_query) context_.sessions.remove_session(session);
+    candidates.clear();
+    return {};
+  }
+  if (!has_written_elsewhere && !session.is_last_writer(info)) return {};
+  return ClientMatcher(context_.options, opening.record).check_last_writer_claim(grant.claim);
+}
+
 void ExportOpener::request_claim(Opening opening, const SessionList& candidates) {
-  const auto get_options = [this, opening] {
+  // A tag's candidate is its own session, whose former peer is not this client.
+  const bool has_own_session = !opening->record.tag.empty() && !candidates.empty();
+  const uint64_t owner = has_own_session ? candidates.front()->record.claim.owner : 0;
+  const auto get_options = [this, opening, owner] {
     return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target,
-                                              runtime_.get_time() - opening->start_time);
+                                              runtime_.get_time() - opening->start_time, owner);
   };
   ClaimOptions options = get_options();
   options.may_be_last_writer =
-      has_broken_last_writer(candidates, opening->target->data->get_info());
+      !has_own_session && has_broken_last_writer(candidates, opening->target->data->get_info());
   opening->grant.reset();
   opening->shared_claim = find_shared_claim(*opening);
   options.request = {.shared_claim = opening->shared_claim, .key = opening->record.key};
@@ -275,12 +314,7 @@ void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Sessi
 bool ExportOpener::replace_tag_user(const OpeningState& opening, Session& session) const {
   const GatewayOptions& options = context_.options;
   const SessionRecord& client = opening.record;
-  if (client.tag.empty() || session.record.role == SessionRole::kReader ||
-      !session.sockets.empty() || is_shared_export(options, client.volume_name) ||
-      have_same_peer(session.record, client) ||
-      (is_anonymous(options, session.record) && is_anonymous(options, client))) {
-    return false;
-  }
+  if (!is_new_tag_user(options, client, session)) return false;
   for (const auto& other : context_.sessions.list_sessions(client.volume_name)) {
     if (other->record.is_former_tag_user() && have_same_peer(other->record, client)) {
       context_.sessions.remove_session(*other);

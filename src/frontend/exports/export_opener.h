@@ -66,6 +66,10 @@ class ExportOpener {
   // Returns the callback of a step, which passes the step's value to `store`.
   template <typename Value, typename Store>
   Client::Callback<Value> make_step_callback(Opening opening, Store store);
+  // `candidates` has only the session of the client's tag, and `opening` has a grant. Fails if the
+  // tag wrote last and is connected to another gateway. If the tag has moved on and the session's
+  // process has ended, removes the session, so the client gets what any other gateway would give.
+  Result<> reconcile_tag_session(OpeningState& opening, SessionList& candidates) const;
   // `candidates` are the sessions whose client this one may be, here and in start_session.
   void request_claim(Opening opening, const SessionList& candidates);
   void continue_session(Opening opening, const std::shared_ptr<Session>& session);

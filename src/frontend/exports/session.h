@@ -56,8 +56,8 @@ struct Session {
   bool is_admitted_writer = false;
   // The session was loaded from its file, and has had no connection since.
   bool awaits_first_reconnect = false;
-  // The gateway has restarted or aborted the holder's connection, and its process still runs. An
-  // idle client does not notice that, so it counts as connected.
+  // The gateway has restarted or aborted the connection of the holder or of a moved writer, whose
+  // process still runs. An idle client does not notice that, so it counts as connected.
   bool is_idle_holder = false;
   // The connection was silent during an open that may be its client's reconnect, and has not
   // written since. A delayed write of an abandoned connection would void the reconnect's claim.

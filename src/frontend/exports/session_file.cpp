@@ -35,7 +35,8 @@ struct StoredRecord {
   ClientKey key{};
   uint64_t owner_limit = 0;
   uint64_t generation = 0;
-  std::array<char, 67> tag{};
+  std::array<char, 66> tag{};
+  uint8_t has_client_closed = 0;
   uint8_t continues_last_writer = 0;
   ClientState recorded_state{};
   uint8_t may_have_written = 0;
@@ -71,6 +72,7 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .key = record.key,
                       .owner_limit = record.claim.owner_limit,
                       .generation = record.claim.generation,
+                      .has_client_closed = static_cast<uint8_t>(record.has_client_closed),
                       .continues_last_writer = static_cast<uint8_t>(record.continues_last_writer),
                       .recorded_state = record.recorded_state,
                       .may_have_written = static_cast<uint8_t>(record.may_have_written),
@@ -105,6 +107,7 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .recorded_state = stored.recorded_state,
           .may_have_written = stored.may_have_written != 0,
           .continues_last_writer = stored.continues_last_writer != 0,
+          .has_client_closed = stored.has_client_closed != 0,
           .is_ended = stored.is_ended != 0};
 }
 

@@ -80,6 +80,9 @@ struct SessionRecord {
   bool may_have_written = false;
   // The same tag or process was the last writer when this session started.
   bool continues_last_writer = false;
+  // The last connection has ended before a shutdown, and without making the client an idle holder.
+  // A moved writer has no detach that would show this after a restart.
+  bool has_client_closed = false;
   // Only the volume's record remains to be removed.
   bool is_ended = false;
 };

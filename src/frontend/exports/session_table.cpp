@@ -236,8 +236,10 @@ void SessionTable::check_claim(const std::shared_ptr<Session>& session,
     return abandon_session(session);
   }
   // Without a holder, the previous gateway process has seen the connection end.
-  session->is_idle_holder |= session->awaits_first_reconnect && status->holder &&
-                             session->is_last_writer(info) &&
+  const bool was_connected = session->is_moved_writer(info)
+                                 ? !session->record.has_client_closed
+                                 : status->holder && session->is_last_writer(info);
+  session->is_idle_holder |= session->awaits_first_reconnect && was_connected &&
                              is_client_running(options_, session->record);
   if (!session->is_idle_holder) return;
   on_idle_holder_(session, session->retained_export);

@@ -10,6 +10,12 @@ namespace {
 // The close of an abandoned connection follows its delayed writes, and discards the waiting ones.
 constexpr Duration kDelayedCloseTimeout = 1s;
 
+bool is_client_present(const GatewayOptions& options, const Session& session) {
+  return !session.sockets.empty() ||
+         (session.is_idle_holder &&
+          get_peer_state(options, session.record) != ProcessState::kEnded);
+}
+
 void announce_moved_owner(const std::shared_ptr<Export>& target) {
   // The volume owns this callback, which must therefore not own the export.
   target->volume->announce_moved_owner(target->moved_owner,
@@ -48,6 +54,7 @@ void WriteArbiter::attach_volume(std::shared_ptr<Session> session, std::shared_p
 
 void WriteArbiter::update_idle_holder(const std::shared_ptr<Session>& session,
                                       const std::shared_ptr<Export>& target) {
+  update_moved_owner(session->record.volume_name, target);
   if (!session->is_idle_holder) return detach_if_unused(session->record.volume_name, target);
   if (!is_retaining_) attach_volume(session, target, [](const Result<>&) {});
 }
@@ -61,7 +68,10 @@ void WriteArbiter::update_moved_owner(const std::string& volume_name,
 }
 
 void WriteArbiter::start_attach(const Attach& attach) {
-  if (attach.session->sockets.empty() && !attach.session->is_idle_holder) return;
+  // An idle moved writer is only announced.
+  const bool is_idle_last_writer = attach.session->is_idle_holder &&
+                                   attach.session->is_last_writer(attach.target->data->get_info());
+  if (attach.session->sockets.empty() && !is_idle_last_writer) return;
   const Duration waited = runtime_.get_time() - attach.start_time;
   if (attach.session->may_be_superseded && waited < kDelayedCloseTimeout) {
     return retries_.push([this, attach] { start_attach(attach); });
@@ -131,10 +141,8 @@ void WriteArbiter::detach_if_unused(const std::string& volume_name,
 SessionList WriteArbiter::list_writers(const std::string& volume_name, const Export& target) const {
   SessionList sessions = sessions_.list_sessions(volume_name);
   std::erase_if(sessions, [&](const std::shared_ptr<Session>& session) {
-    const bool is_present = !session->sockets.empty() ||
-                            (session->is_idle_holder &&
-                             get_peer_state(options_, session->record) != ProcessState::kEnded);
-    return !is_present || session->record.claim.owner != target.writing_owner ||
+    return !is_client_present(options_, *session) ||
+           session->record.claim.owner != target.writing_owner ||
            !session->may_write(target.data->get_info());
   });
   return sessions;
@@ -145,7 +153,7 @@ SessionList WriteArbiter::list_moved_writers(const std::string& volume_name,
   SessionList sessions = sessions_.list_sessions(volume_name);
   std::erase_if(sessions, [&](const std::shared_ptr<Session>& session) {
     const VolumeInfo info = target.data->get_info();
-    return session->sockets.empty() || session->record.volume != info.id ||
+    return !is_client_present(options_, *session) || session->record.volume != info.id ||
            !session->is_moved_writer(info);
   });
   return sessions;

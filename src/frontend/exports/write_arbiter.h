@@ -21,7 +21,8 @@ class WriteArbiter {
   // call, nor if the session has no connection left by its turn.
   void attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
                      Client::Callback<void> callback);
-  // Attaches or detaches the volume, as the session's is_idle_holder says.
+  // Attaches or detaches the volume, as the session's is_idle_holder says. For a moved writer, see
+  // update_moved_owner.
   void update_idle_holder(const std::shared_ptr<Session>& session,
                           const std::shared_ptr<Export>& target);
   // Tells the primary whether a moved writer is connected. An attach for it would fence its
@@ -34,6 +35,7 @@ class WriteArbiter {
 
   // Leaves every volume attached from now on.
   void retain_attachments() { is_retaining_ = true; }
+  bool is_retaining() const { return is_retaining_; }
   bool has_unfinished_change() const { return !busy_exports_.empty(); }
 
  private:
@@ -47,7 +49,7 @@ class WriteArbiter {
   void start_attach(const Attach& attach);
   // The sessions that may submit writes, and are connected or idle holders.
   SessionList list_writers(const std::string& volume_name, const Export& target) const;
-  // The connected sessions for which Session::is_moved_writer holds.
+  // Likewise, those for which Session::is_moved_writer holds.
   SessionList list_moved_writers(const std::string& volume_name, const Export& target) const;
   // Both kinds, without the sessions of the claim `owner`.
   SessionList list_other_writers(const std::string& volume_name, const Export& target,

@@ -644,14 +644,17 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   // The owner's earlier sessions may attach, but a tag gets no further connection.
   const bool ignores_moved_owner = is_owner && !is_tag_claim_request(request);
   if (ignores_moved_owner) writers.clear();
+  const auto is_exempt = [&](ClientId client) {
+    const auto user = users_.find(client);
+    return is_rollback ? user != users_.end() && user->second.is_idle
+                       : is_owner && find_idle_holder(client) != nullptr;
+  };
+  std::erase_if(writers, is_exempt);
   for (const auto& [client, user] : users_) {
     if (!is_user_present(client, user)) continue;
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
   }
-  const auto holder = users_.find(newest_.client);
-  const bool is_holder_exempt = is_rollback ? holder != users_.end() && holder->second.is_idle
-                                            : is_owner && find_idle_holder() != nullptr;
-  if (newest_.client != ClientId{} && !is_holder_exempt) writers.push_back(newest_.client);
+  if (newest_.client != ClientId{} && !is_exempt(newest_.client)) writers.push_back(newest_.client);
   std::erase(writers, request.client);
   bool may_be_alive =
       is_discovering_clients() &&
@@ -662,11 +665,10 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
     const ClientPresence presence = clients_.probe_client(writer);
     if (presence == ClientPresence::kConnected) {
       // A new primary learns that the holder is idle only from its next kInspect.
-      const bool may_yield =
-          is_idle_holder_unconfirmed(request) || (is_owner && may_omit_clients());
-      return !is_rollback && writer == newest_.client && may_yield
-                 ? ReplyStatus::kWaitingForDetach
-                 : ReplyStatus::kAttachedElsewhere;
+      const bool may_yield = is_idle_holder_unconfirmed(writer, request) ||
+                             (writer == newest_.client && is_owner && may_omit_clients());
+      return !is_rollback && may_yield ? ReplyStatus::kWaitingForDetach
+                                       : ReplyStatus::kAttachedElsewhere;
     }
     may_be_alive |= presence != ClientPresence::kAbsent;
   }
@@ -674,16 +676,16 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
 }
 
-bool AttachFence::is_idle_holder_unconfirmed(const PendingRequest& request) const {
-  const User* holder = find_idle_holder();
+bool AttachFence::is_idle_holder_unconfirmed(ClientId client, const PendingRequest& request) const {
+  const User* holder = find_idle_holder(client);
   const Duration age = get_request_age(request.header);
   // The gateway checks the process before each kInspect. The first may have been in flight.
   return holder != nullptr && age < kClientPresenceTimeout &&
          holder->previous_inspect_time < runtime_.get_time() - age;
 }
 
-const AttachFence::User* AttachFence::find_idle_holder() const {
-  const auto holder = users_.find(newest_.client);
+const AttachFence::User* AttachFence::find_idle_holder(ClientId client) const {
+  const auto holder = users_.find(client);
   const bool is_idle = holder != users_.end() && holder->second.disconnected_owner == newest_.owner;
   return is_idle ? &holder->second : nullptr;
 }

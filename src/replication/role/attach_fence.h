@@ -156,11 +156,11 @@ class AttachFence {
   bool is_claim_valid(const WriteClaim& claim) const;
   // kOk unless a writer other than the request's may be alive, and is not to be displaced by force.
   ReplyStatus check_other_writers(const PendingRequest& request) const;
-  // Whether the holder only waits for a process to reconnect, and has not confirmed since the
-  // request began that this process runs.
-  bool is_idle_holder_unconfirmed(const PendingRequest& request) const;
-  // The holder's entry, if the owner has no connection to it. Otherwise null.
-  const User* find_idle_holder() const;
+  // Whether `client`, the holder or a moved owner's gateway, only waits for a process to reconnect,
+  // and has not confirmed since the request began that this process runs.
+  bool is_idle_holder_unconfirmed(ClientId client, const PendingRequest& request) const;
+  // That client's entry, if the owner has no connection to it. Otherwise null.
+  const User* find_idle_holder(ClientId client) const;
   // Whether the request is for the owner's tag or process.
   bool is_owner_request(const PendingRequest& request) const;
   uint64_t generate_owner() const;
