@@ -26,11 +26,11 @@ def has_finding(cluster, code):
     return f'"{code}"' in result.stdout
 
 
-def confirm_restore(cluster):
+def confirm_restore(cluster, *options):
     """Waits until every server that the control plane lacks has registered, as step 7 does."""
     running = {name for name, entry in cluster.get_processes("server").items() if entry["pid"]}
     wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
     wait_until(lambda: running <= {name for name, server in cluster.get_servers().items()
                                    if server["state"] == "up"}, "every running server is up")
-    wait_until(lambda: cluster.run("control", "confirm", check=False).returncode == 0,
+    wait_until(lambda: cluster.run("control", "confirm", *options, check=False).returncode == 0,
                "the restore is confirmed")

@@ -320,7 +320,7 @@ def test_old_disk_is_not_used_while_an_added_server_is_missing(create_cluster):
                "the refusal names the missing server")
     cluster.run_failing("volume", "confirm", "disk")
     cluster.start("server-3")
-    confirm_restore(cluster)
+    confirm_restore(cluster, "--lost", primary)  # Its current store no longer exists.
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 

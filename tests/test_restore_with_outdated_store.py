@@ -1,60 +1,92 @@
-"""A copy of a store from before the backup says nothing about the store's later volumes."""
+"""An outdated copy of a store says nothing about the store's later volumes."""
 
-import time
+import pytest
 
-from control_plane import destroy_control_plane, has_finding, restore_control_plane
+from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import run_tool
 from test_restore_with_previous_store import wait_for_servers
 
-CONFIRM_TIMEOUT_SECONDS = 30
+SERVERS = ("server-1", "server-2")
+
+
+def get_store_path(cluster, name):
+    return cluster.directory / "data" / name / "loop-0.store"
+
+
+def list_quarantined_stores(cluster):
+    return list(cluster.directory.glob("data/*/*.quarantined-*"))
+
+
+def create_written_volume(cluster, name):
+    wait_until(lambda: cluster.run("volume", "create", name, "--size", "1M",
+                                   check=False).returncode == 0, "both servers accept a volume")
+    cluster.write_volume(name, SECTOR)
 
 
 def write_temporary_volume(cluster, name):
     """Advances both stores, and makes them record the cluster's identifier."""
-    wait_until(lambda: cluster.run("volume", "create", name, "--size", "1M",
-                                   check=False).returncode == 0, "both servers accept a volume")
-    cluster.write_volume(name, SECTOR)
+    create_written_volume(cluster, name)
     cluster.run("volume", "delete", name, "--force")
 
 
-def try_confirm_restore(cluster):
-    """Returns whether `control confirm` succeeds within CONFIRM_TIMEOUT_SECONDS."""
-    deadline = time.monotonic() + CONFIRM_TIMEOUT_SECONDS
-    while cluster.run("control", "confirm", check=False).returncode != 0:
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.2)
-    return True
+def copy_stores(cluster):
+    cluster.stop(*SERVERS)
+    for name in SERVERS:
+        run_tool("cp", "--sparse=always", get_store_path(cluster, name),
+                 cluster.directory / f"outdated-{name}")
+    cluster.start(*SERVERS)
 
 
-@known_bug("`control confirm` accepts servers that run with outdated copies of their stores")
-def test_outdated_store_does_not_satisfy_the_inventory(create_cluster):
+def restore_with_outdated_stores(cluster, backup):
+    """Only the current stores, which it moves aside, hold the volume `later`."""
+    create_written_volume(cluster, "later")
+    destroy_control_plane(cluster)
+    cluster.kill(*SERVERS)
+    for name in SERVERS:
+        get_store_path(cluster, name).rename(cluster.directory / f"current-{name}")
+        (cluster.directory / f"outdated-{name}").rename(get_store_path(cluster, name))
+    restore_control_plane(cluster, backup)
+    cluster.start(*SERVERS)
+    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
+    wait_for_servers(cluster)
+
+
+def start_with_current_stores(cluster):
+    cluster.kill(*SERVERS)
+    for name in SERVERS:
+        (cluster.directory / f"current-{name}").rename(get_store_path(cluster, name))
+    cluster.start(*SERVERS)
+
+
+def check_later_volume_returns(cluster):
+    wait_until(lambda: "later" in cluster.run("volume", "list").stdout, "the volume is recorded")
+    cluster.wait_until_healthy()
+    assert cluster.read_volume("later", len(SECTOR)) == SECTOR
+
+
+@pytest.mark.parametrize("is_declared_lost", [False, True])
+def test_outdated_store_does_not_satisfy_the_inventory(create_cluster, is_declared_lost):
     cluster = create_cluster("--servers", 2, "--capacity", "256M")
-    stores = {name: cluster.directory / "data" / name / "loop-0.store"
-              for name in cluster.get_processes("server")}
     write_temporary_volume(cluster, "first")
-    cluster.stop(*stores)
-    for name, store in stores.items():
-        run_tool("cp", "--sparse=always", store, cluster.directory / f"outdated-{name}")
-    cluster.start(*stores)
+    copy_stores(cluster)
     write_temporary_volume(cluster, "second")
     backup = cluster.directory / "control.backup"
     cluster.run("control", "backup", backup)
-    cluster.create_volume("later", "1M")
-    cluster.write_volume("later", SECTOR)
+    restore_with_outdated_stores(cluster, backup)
 
-    destroy_control_plane(cluster)
-    cluster.kill(*stores)
-    for name, store in stores.items():
-        store.rename(cluster.directory / f"current-{name}")
-        (cluster.directory / f"outdated-{name}").rename(store)
-    restore_control_plane(cluster, backup)
-    cluster.start(*stores)
-    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
-    wait_for_servers(cluster)
-    is_confirmed = try_confirm_restore(cluster)
-    volume_list = cluster.run("volume", "list").stdout
-    with check_known_bug():
-        assert not is_confirmed or "later" in volume_list
+    if is_declared_lost:
+        wait_until(lambda: cluster.run("control", "confirm", "--lost", SERVERS[0], "--lost",
+                                       SERVERS[1], check=False).returncode == 0,
+                   "the restore is confirmed")
+    else:
+        def are_both_servers_named():
+            message = cluster.run_failing("control", "confirm")
+            return all(name in message for name in SERVERS)
+
+        wait_until(are_both_servers_named, "the refusal names both servers")
+    start_with_current_stores(cluster)
+    if not is_declared_lost:
+        confirm_restore(cluster)
+    check_later_volume_returns(cluster)
+    assert len(list_quarantined_stores(cluster)) == len(SERVERS)

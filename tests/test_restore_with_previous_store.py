@@ -1,6 +1,9 @@
 """A store that was replaced before the backup says nothing about the volumes of its successor."""
 
+import pytest
+
 from control_plane import destroy_control_plane, has_finding, restore_control_plane
+from etcd_members import read_log
 from harness import SECTOR, wait_until
 
 
@@ -9,7 +12,15 @@ def wait_for_servers(cluster):
                "every server is up")
 
 
-def test_previous_store_does_not_satisfy_the_inventory(create_cluster):
+def start_until_accepted(cluster, names):
+    offsets = {name: len(read_log(cluster, name)) for name in names}
+    cluster.start(*names)
+    wait_until(lambda: all("registration_accepted" in read_log(cluster, name)[offset:]
+                           for name, offset in offsets.items()), "every server is accepted")
+
+
+@pytest.mark.parametrize("has_started_empty", [False, True])
+def test_previous_store_does_not_satisfy_the_inventory(create_cluster, has_started_empty):
     cluster = create_cluster("--servers", 2)
     stores = {name: cluster.directory / "data" / name / "loop-0.store"
               for name in cluster.get_processes("server")}
@@ -28,11 +39,16 @@ def test_previous_store_does_not_satisfy_the_inventory(create_cluster):
 
     destroy_control_plane(cluster)
     cluster.kill(*stores)
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
+    if has_started_empty:
+        for store in stores.values():
+            store.unlink()
+        start_until_accepted(cluster, stores)
+        cluster.kill(*stores)
     for name, store in stores.items():
         (cluster.directory / f"previous-{name}").rename(store)
-    restore_control_plane(cluster, backup)
-    cluster.start(*stores)
-    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
+    start_until_accepted(cluster, stores)
     wait_for_servers(cluster)
     result = cluster.run("control", "confirm", check=False)
     assert result.returncode != 0

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/last_copy_check.h"
+#include "control/restore/restore_guards.h"
 #include "control/state/snapshot.h"
 #include "rpc/timing.h"
 #include "rpc/validation.h"
@@ -38,6 +39,15 @@ bool is_unmounted(const Disk& disk, const std::string& mount_point) {
 bool is_loop_shared(const ClusterState& state, const Disk& disk) {
   return std::ranges::count(disk.server->disks, disk.loop_index,
                             [&](DiskId id) { return state.disks.find(id)->loop_index; }) > 1;
+}
+
+// Whether a later disk has served the event loop of `disk`, other than as an empty start.
+bool has_successor(const ClusterState& state, const Disk& disk) {
+  return std::ranges::any_of(state.disks_by_index, [&](const Disk* other) {
+    return other->index > disk.index && other->server == disk.server &&
+           other->loop_index == disk.loop_index && !other->is_placeholder &&
+           !has_started_empty(state, *other);
+  });
 }
 
 // Such a disk cannot return, because every member that is not lost has a recorded copy. An
@@ -244,11 +254,11 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
   const proto::ServerDescription& description = message.registration().description();
   RETURN_IF_ERROR(check_server(description, /*is_replacement=*/true));
   const auto server = context_.state.servers.find(description.name());
-  bool has_predecessor = false;
+  bool is_removed_since_restore = false;
   // The log had given up this store, and it displaces the one that may have later volumes.
   bool is_previous_store = false;
   if (server != context_.state.servers.end()) {
-    has_predecessor = server->second.removal_term > context_.state.restored_term;
+    is_removed_since_restore = server->second.removal_term > context_.state.restored_term;
     std::vector<const Disk*> replaced_disks;
     for (const DiskId id : server->second.disks) {
       const Disk& old_disk = context_.get_disk(id);
@@ -278,7 +288,8 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
       }
       const Disk* known_disk = context_.state.disks.find(DiskId{message.heartbeat().disk()});
       is_previous_store = known_disk != nullptr && !known_disk->is_placeholder &&
-                          old_disk.empty_start_term <= context_.state.restored_term;
+                          (!has_started_empty(context_.state, old_disk) ||
+                           has_successor(context_.state, *known_disk));
       replaced_disks.push_back(&old_disk);
     }
     for (const Disk* disk : replaced_disks) retire_replaced_disk(*disk);
@@ -288,9 +299,9 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
   }
   const bool is_new_store =
       message.registration().cluster_id() == 0 || message.registration().is_empty_start();
-  has_predecessor |= retired_loops_.contains({description.name(), description.loop_index()});
-  record_process(connection, message,
-                 /*is_empty_start=*/!has_predecessor && (is_new_store || is_previous_store));
+  record_process(
+      connection, message,
+      /*is_empty_start=*/!is_removed_since_restore && (is_new_store || is_previous_store));
   return {};
 }
 
@@ -438,13 +449,9 @@ void Registrar::retire_superseded_disk(const Disk& disk) {
 
 void Registrar::retire_replaced_disk(const Disk& disk) {
   retire_disk(disk, {}, "another disk has registered under its name");
-  // Unlike a quarantined store, it may be intact, and have volumes that a restore lacks.
-  retired_loops_.erase({disk.server->name, disk.loop_index});
 }
 
 void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {
-  if (disk.empty_start_term <= context_.state.restored_term)
-    retired_loops_.emplace(disk.server->name, disk.loop_index);
   log_event(LogLevel::kWarning, "disk_retired", "server={} disk={:016x} copies={} reason=\"{}\"",
             disk.server->name, disk.id, disk.volumes.size(), reason);
   if (connection != ConnectionId{}) waiting_registrations_[connection].is_queued = true;

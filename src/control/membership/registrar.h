@@ -107,8 +107,6 @@ class Registrar {
   // The servers that may have more disks than event loops.
   std::set<std::string> surplus_check_names_;
   std::map<DiskId, std::string> retention_reasons_;
-  // The loops whose disks this leader has retired, which explains their new stores.
-  std::set<std::pair<std::string, uint32_t>> retired_loops_;
   std::unique_ptr<Timer> surplus_timer_;
 };
 

@@ -45,10 +45,14 @@ Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSe
   return {};
 }
 
+bool has_started_empty(const ClusterState& state, const Disk& disk) {
+  return disk.empty_start_term > state.restored_term;
+}
+
 Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request,
                                 const std::map<std::string, uint32_t>& loop_counts) {
-  const auto has_started_empty = [&](DiskId id) {
-    return state.disks.find(id)->empty_start_term > state.restored_term;
+  const auto is_empty_start = [&](DiskId id) {
+    return has_started_empty(state, *state.disks.find(id));
   };
   // Each event loop registers by itself, once its store has opened.
   const auto has_missing_loop = [&](const ServerRecord& server) {
@@ -66,7 +70,7 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
     const auto server = state.servers.find(name);
     // A server that the backup lists as removed may have rejoined since.
     if (server == state.servers.end() || has_missing_loop(server->second) ||
-        std::ranges::any_of(server->second.disks, has_started_empty) ||
+        std::ranges::any_of(server->second.disks, is_empty_start) ||
         (server->second.disks.empty() && server->second.removal_term <= state.restored_term)) {
       missing_names.push_back(quote_text(name));
     }
@@ -75,8 +79,8 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
   return make_error(
       ErrorCode::kFailedPrecondition,
       "servers of the inventory have not registered every store since the restore, "
-      "or only a new or a former one, and may have later writes: {}; start them with their "
-      "stores, or pass --lost NAME for each one that is permanently lost, retired "
+      "or only a new, former or outdated one, and may have later writes: {}; start them with "
+      "their current stores, or pass --lost NAME for each one that is permanently lost, retired "
       "or new",
       format_names(missing_names, kMaxListedServerCount));
 }

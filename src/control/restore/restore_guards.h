@@ -19,6 +19,9 @@ Result<> check_name_confirmed(const ClusterState& state, const std::string& name
 Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSelection& names,
                                   proto::LogEntry& entry);
 
+// See Disk::empty_start_term.
+bool has_started_empty(const ClusterState& state, const Disk& disk);
+
 // Fails unless each of request.expected_servers has a disk for each event loop in `loop_counts` and
 // none with a later empty_start_term, or was removed after the restore.
 Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request,

@@ -79,6 +79,13 @@ Result<> VolumeConfirmer::check_reports_recorded() const {
   for (const auto& [id, reports] : reports_) {
     if (!needs_confirmation(id)) continue;
     const Volume volume = get_latest_volume(id);
+    // The next review retires such a disk, whose server then no longer satisfies the inventory.
+    for (const DiskId member : {volume.primary, volume.buddy}) {
+      if (!reports.is_member_old(volume, member) || context_.get_disk(member).is_lost) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the outdated store of {} is not recorded as lost yet",
+                        describe_disk(state, member));
+    }
     const VolumeId parent{get_pinned_snapshot(volume.get_lineage()).volume()};
     if (parent != VolumeId{} && !state.clones.contains({parent, id})) {
       return make_error(ErrorCode::kFailedPrecondition, "clone '{}' is not recorded yet",
