@@ -12,6 +12,10 @@ shorten the interval.
 A reader's reconnect at the holder's gateway still withdrew the report until the next check, which also refused a moved tag in a
 random test. That request now keeps `kNoWriterFlag`.
 
-**Cost.** While a volume has an idle holder, a handshake on another gateway waits for two checks, about 1 s.
+A random history of migrations showed the same mistake in `allow-handover`. A permit just after the kill of an idle source only
+renewed the previous one, so the next migration ended in `EPERM`. A renewal now waits in the same way
+(`test_permit_just_after_an_idle_source_*`).
+
+**Cost.** While a volume has an idle holder, a renewal or a handshake on another gateway waits for two checks, about 1 s.
 
 **Test.** `test_killed_idle_holder_keeps_no_client_of_another_gateway_out`, which fails on de6a1c4.

@@ -13,7 +13,8 @@ So the gateway also drops an ended process's session if a permit is in force and
 The volume's records are then those after a source that sent `DISC`.
 
 **Rejected.** Dropping every unwritten session of an ended process. That process may be an undetected relay, whose guest
-would then get a fresh claim after another client's writes.
+would then get a fresh claim after another client's writes. For the same reason a fenced session stays, so a destination is refused
+at its start if the tag wrote at that gateway and then elsewhere (3 of 153 random histories).
 
 **Open.** The gateway cannot tell that a remote client has ended, so such a destination needs a new tag.
 

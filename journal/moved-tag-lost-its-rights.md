@@ -19,8 +19,10 @@ The same tester then found two more ways to take the volume:
 | Another client took the volume after a restart of the moved guest's gateway, or after a resize | Only an attached session became an idle holder | A moved one does too, and the primary gives it the idle holder's exemptions and wait | `test_moved_guest_is_an_idle_holder_*` |
 
 Refusing every attach of the owner beside a moved session was not built: a migration's source must reconnect beside its destination. A claim
-request at every remote reconnect was not built either, because it waits 2 s for the gateway's previous process. So if both peers of a
-session are remote or proxied, the second VM still counts as the first one's reconnect.
+request at every remote reconnect was not built either, because it waits 2 s for the gateway's previous process. A remote or proxied peer
+requests one only if the primary reports that a moved session, other than a standby, may be connected. A remote guest that returns to its
+first gateway is therefore refused until the second has noticed its departure. A second remote VM at a migration's source gateway still
+counts as the source's reconnect.
 
 A holder's detach tells a restarted gateway that the client had closed by itself. A moved session has no detach, so the session file
 stores that in another byte that was zero. A program that closed without `DISC` before the upgrade therefore counts as idle until it exits.

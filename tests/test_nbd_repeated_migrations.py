@@ -9,6 +9,8 @@ from harness import wait_until
 from nbd_tools import start_qemu, try_write
 
 EXPORT_NAME = "disk+vm"
+# With "never", a gateway ignores its clients' processes, as it must for remote ones.
+POLICIES = ["local", "never"]
 
 
 @pytest.fixture
@@ -19,9 +21,15 @@ def cluster(create_cluster):
 
 
 @pytest.fixture
-def gateways(cluster):
+def policy():
+    return "local"
+
+
+@pytest.fixture
+def gateways(cluster, policy):
     with contextlib.ExitStack() as stack:
-        yield [stack.enter_context(Gateway(cluster, name=f"host-{index}")) for index in range(3)]
+        yield [stack.enter_context(Gateway(cluster, name=f"host-{index}", multi_connection=policy))
+               for index in range(3)]
 
 
 @pytest.fixture
@@ -86,6 +94,33 @@ def test_second_permit_survives_the_first_write_of_the_first_destination(cluster
     assert has_destination_written
 
 
+def test_permit_just_after_an_idle_source_has_ended_is_for_the_next_migration(cluster, gateways):
+    with start_qemu(gateways[0], export_name=EXPORT_NAME) as source:
+        assert source.write(0x11)
+        cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+        allow_handover(cluster)
+        with start_qemu(gateways[1], export_name=EXPORT_NAME) as guest:
+            source.process.kill()
+            source.process.wait()
+            assert migrate_during_first_write(cluster, guest, gateways[2])
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_source_reconnects_beside_a_destination_whose_permit_has_expired(cluster, gateways):
+    with start_qemu(gateways[0], 30, EXPORT_NAME) as source:
+        assert source.write(0x11)
+        allow_handover(cluster)
+        with start_qemu(gateways[1], 30, EXPORT_NAME) as destination:
+            cluster.run("volume", "allow-handover", "disk", "--timeout", "1s")
+            wait_until(lambda: not cluster.get_volume("disk")["handover_seconds"],
+                       "the permit has expired")
+            cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+            assert "read 4096/4096" in destination.run("read 0 4k")
+            assert source.write(0x22)
+            assert destination.write(0x33)
+
+
+@pytest.mark.parametrize("policy", POLICIES)
 def test_second_guest_with_the_tag_cannot_write_through_the_first_gateway(gateways, moved_guest):
     uri = gateways[0].get_uri(EXPORT_NAME)
     assert not try_write(uri, 0xaa)
@@ -93,6 +128,7 @@ def test_second_guest_with_the_tag_cannot_write_through_the_first_gateway(gatewa
     wait_until(lambda: try_write(uri, 0xbb), "the tag has written through gateways[0]")
 
 
+@pytest.mark.parametrize("policy", POLICIES)
 def test_second_guest_with_the_tag_cannot_write_through_a_gateway_where_it_only_read(
         cluster, gateways, moved_guest):
     moved_guest.process.kill()

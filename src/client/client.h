@@ -93,6 +93,7 @@ struct AttachmentStatus {
   std::optional<std::string> holder;
   bool is_holder_connected = false;
   bool is_holder_unconfirmed = false;  // See AttachmentReport.
+  bool may_have_moved_owner = false;   // Likewise.
   std::vector<std::string> standbys;
   // The other clients that have the volume open.
   std::vector<std::string> readers;

@@ -62,6 +62,7 @@ void pass_result(VolumeRequest& request,
   }
   AttachmentStatus status{.is_holder_connected = report.is_holder_connected != 0,
                           .is_holder_unconfirmed = report.is_holder_unconfirmed != 0,
+                          .may_have_moved_owner = report.may_have_moved_owner != 0,
                           .may_omit_clients = report.may_omit_clients != 0,
                           .handover_timeout = std::chrono::seconds(report.handover_seconds),
                           .has_active_client = report.has_active_client != 0,

@@ -215,7 +215,9 @@ struct AttachmentReport {
   uint64_t handover_seconds = 0;   // What remains of the permit.
   uint32_t has_active_client = 0;  // A forced kReserve would fail.
   // With is_holder_connected: the holder has been silent, and its probe is not overdue yet.
-  uint32_t is_holder_unconfirmed = 0;
+  uint16_t is_holder_unconfirmed = 0;
+  // Another client may be connected with kMovedOwnerFlag, for a session that is no standby.
+  uint16_t may_have_moved_owner = 0;
   VolumeId volume{};
   // See Attachment.
   uint64_t generation = 0;

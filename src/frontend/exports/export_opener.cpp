@@ -69,15 +69,6 @@ bool is_new_tag_user(const GatewayOptions& options, const SessionRecord& client,
          !(is_anonymous(options, session.record) && is_anonymous(options, client));
 }
 
-// Whether the tag's sessions at other gateways decide if `client` continues `session`.
-bool depends_on_other_gateways(const GatewayOptions& options, const SessionRecord& client,
-                               const Session& session, const VolumeInfo& info) {
-  if (!is_same_export(session.record, info)) return false;
-  return is_unused_tag_session(options, session) ||
-         (session.is_durable && session.may_write(info) &&
-          is_new_tag_user(options, client, session));
-}
-
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -174,11 +165,13 @@ void ExportOpener::advance_opening(Opening opening) {
                                !has_writable_connection(sessions, info);
     return volume->inspect_attachment(
         /*is_idle=*/false, has_no_writer,
-        make_step_callback<AttachmentStatus>(
-            opening, [opening](const auto&) { opening->is_owner_current = true; }));
+        make_step_callback<AttachmentStatus>(opening, [opening](const AttachmentStatus& status) {
+          opening->is_owner_current = true;
+          opening->may_have_moved_owner = status.may_have_moved_owner;
+        }));
   }
   if (volume != nullptr && candidates.size() == 1 &&
-      depends_on_other_gateways(context_.options, opening->record, *candidates.front(), info)) {
+      depends_on_other_gateways(*opening, *candidates.front())) {
     if (!opening->grant) return request_claim(opening, candidates);
     if (const Result<> result = reconcile_tag_session(*opening, candidates); !result) {
       return finish_opening(opening, tl::unexpected(result.error()));
@@ -198,6 +191,21 @@ void ExportOpener::advance_opening(Opening opening) {
     return request_claim(opening, candidates);
   }
   start_session(opening, candidates);
+}
+
+bool ExportOpener::depends_on_other_gateways(const OpeningState& opening,
+                                             const Session& session) const {
+  const GatewayOptions& options = context_.options;
+  const SessionRecord& client = opening.record;
+  const VolumeInfo info = opening.target->data->get_info();
+  if (client.tag.empty() || !is_same_export(session.record, info)) return false;
+  if (is_unused_tag_session(options, session)) return true;
+  if (!session.is_durable || !session.sockets.empty() || !session.may_write(info)) return false;
+  if (is_new_tag_user(options, client, session)) return true;
+  // An unknown peer is usually the same guest, whose reconnect must not wait for a claim without
+  // cause. A standby reconnects beside its source.
+  return is_anonymous(options, client) && opening.may_have_moved_owner &&
+         (session.is_last_writer(info) || !session.record.claim.is_under_permit());
 }
 
 Result<> ExportOpener::reconcile_tag_session(OpeningState& opening, SessionList& candidates) const {

@@ -49,6 +49,7 @@ class ExportOpener {
     bool is_name_resolved = false;
     // The primary has answered since the request arrived.
     bool is_owner_current = false;
+    bool may_have_moved_owner = false;  // See AttachmentReport.
     // Without the records of this gateway's sessions.
     std::optional<ClaimGrant> grant;
     WriteClaim shared_claim;  // The one that the request for `grant` named.
@@ -66,6 +67,8 @@ class ExportOpener {
   // Returns the callback of a step, which passes the step's value to `store`.
   template <typename Value, typename Store>
   Client::Callback<Value> make_step_callback(Opening opening, Store store);
+  // Whether the tag's sessions at other gateways decide if the client continues `session`.
+  bool depends_on_other_gateways(const OpeningState& opening, const Session& session) const;
   // `candidates` has only the session of the client's tag, and `opening` has a grant. Fails if the
   // tag wrote last and is connected to another gateway. If the tag has moved on and the session's
   // process has ended, removes the session, so the client gets what any other gateway would give.

@@ -258,6 +258,7 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
       .has_standbys = static_cast<uint16_t>(is_handover_pending()),
       .may_omit_clients = static_cast<uint16_t>(may_omit_clients()),
       .has_active_client = check_other_writers({}) == ReplyStatus::kAttachedElsewhere ? 1U : 0U,
+      .may_have_moved_owner = static_cast<uint16_t>(may_have_other_moved_owner(request.client)),
       .volume = request.header.volume,
       .generation = attachment.generation,
       .reservation = attachment.reservation};
@@ -368,6 +369,7 @@ bool AttachFence::record_change(const PendingRequest& request) {
   if (previous != last_changes_.end()) {
     if (change.connection_number < previous->connection_number) return false;
     change.repeated_owner = previous->repeated_owner;
+    change.permit_arrival_time = previous->permit_arrival_time;
     last_changes_.erase(previous);
   } else if (last_changes_.size() == kMaxRecordedClients) {
     last_changes_.erase(last_changes_.begin());
@@ -536,7 +538,7 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
   // A standby also uses up the permits that were issued during an absence of the holder.
   auto* attachment = std::get_if<Attachment>(&decision);
   if (attachment != nullptr && has_permit_claim && attachment->permit_count > 0 &&
-      has_connected_holder())
+      !list_connected_holders().empty())
     replace_permit(*attachment, /*timeout_seconds=*/0);
   return decision;
 }
@@ -570,7 +572,18 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
     return ReplyStatus::kInvalidRequest;
   }
   if (timeout_seconds == 0 && !is_handover_pending()) return ReplyStatus::kOk;
-  const bool is_extension = is_handover_pending() && timeout_seconds != 0 && has_connected_holder();
+  const std::vector<ClientId> holders = list_connected_holders();
+  const bool is_extension = is_handover_pending() && timeout_seconds != 0 && !holders.empty();
+  // record_change has moved the client's entry to the end.
+  std::optional<MonotonicTime>& arrival_time = last_changes_.back().permit_arrival_time;
+  if (!arrival_time) arrival_time = runtime_.get_time();
+  const Duration age = runtime_.get_time() - *arrival_time;
+  const auto is_unconfirmed = [&](ClientId id) { return is_idle_holder_unconfirmed(id, age); };
+  // If the source's process has just ended, this permit is for the next migration.
+  if (is_extension && std::ranges::all_of(holders, is_unconfirmed)) {
+    return ReplyStatus::kWaitingForDetach;
+  }
+  arrival_time.reset();
   permit_deadline_ = runtime_.get_time() + std::chrono::seconds(timeout_seconds);
   Attachment changed = newest_;
   if (changed.last_owner == 0) changed.owner = changed.last_owner = generate_owner();
@@ -665,7 +678,7 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
     const ClientPresence presence = clients_.probe_client(writer);
     if (presence == ClientPresence::kConnected) {
       // A new primary learns that the holder is idle only from its next kInspect.
-      const bool may_yield = is_idle_holder_unconfirmed(writer, request) ||
+      const bool may_yield = is_idle_holder_unconfirmed(writer, get_request_age(request.header)) ||
                              (writer == newest_.client && is_owner && may_omit_clients());
       return !is_rollback && may_yield ? ReplyStatus::kWaitingForDetach
                                        : ReplyStatus::kAttachedElsewhere;
@@ -676,9 +689,8 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
 }
 
-bool AttachFence::is_idle_holder_unconfirmed(ClientId client, const PendingRequest& request) const {
+bool AttachFence::is_idle_holder_unconfirmed(ClientId client, Duration age) const {
   const User* holder = find_idle_holder(client);
-  const Duration age = get_request_age(request.header);
   // The gateway checks the process before each kInspect. The first may have been in flight.
   return holder != nullptr && age < kClientPresenceTimeout &&
          holder->previous_inspect_time < runtime_.get_time() - age;
@@ -717,14 +729,24 @@ bool AttachFence::has_permit() const {
          is_handover_pending();
 }
 
-bool AttachFence::has_connected_holder() const {
+bool AttachFence::has_owner_moved_without_permit() const {
+  return ClientTable(newest_.client_records)
+      .has_moved_owner(newest_.owner, /*includes_standbys=*/false);
+}
+
+bool AttachFence::may_have_other_moved_owner(ClientId client) const {
+  const auto is_other = [&](ClientId moved) { return moved != client && may_be_connected(moved); };
+  return (is_discovering_clients() || std::ranges::any_of(list_moved_owner_clients(), is_other)) &&
+         has_owner_moved_without_permit();
+}
+
+std::vector<ClientId> AttachFence::list_connected_holders() const {
   std::vector<ClientId> clients;
   // A destination that keeps the owner's tag is no source of the pending permit.
-  if (ClientTable(newest_.client_records)
-          .has_moved_owner(newest_.owner, /*includes_standbys=*/false))
-    clients = list_moved_owner_clients();
+  if (has_owner_moved_without_permit()) clients = list_moved_owner_clients();
   if (newest_.client != ClientId{}) clients.push_back(newest_.client);
-  return std::ranges::any_of(clients, [this](ClientId client) { return may_be_connected(client); });
+  std::erase_if(clients, [this](ClientId client) { return !may_be_connected(client); });
+  return clients;
 }
 
 bool AttachFence::is_standby_request(const PendingRequest& request) const {

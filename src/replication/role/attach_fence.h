@@ -106,6 +106,8 @@ class AttachFence {
     ClientId client{};
     uint64_t connection_number = 0;
     uint64_t repeated_owner = 0;  // See require_repetition.
+    // Of the first attempt of a kAllowHandover that still waits.
+    std::optional<MonotonicTime> permit_arrival_time;
   };
 
   struct MovedOwner {
@@ -116,6 +118,9 @@ class AttachFence {
   void record_moved_owner(const PendingRequest& request);
   // The readers to which the owner's tag or process is connected.
   std::vector<ClientId> list_moved_owner_clients() const;
+  bool has_owner_moved_without_permit() const;
+  // See AttachmentReport::may_have_moved_owner. `client` is the requester.
+  bool may_have_other_moved_owner(ClientId client) const;
   // Records a reader or a standby, and returns kOk if it may read.
   ReplyStatus admit_user(const PendingRequest& request);
   void mark_disconnected_readers();
@@ -157,8 +162,8 @@ class AttachFence {
   // kOk unless a writer other than the request's may be alive, and is not to be displaced by force.
   ReplyStatus check_other_writers(const PendingRequest& request) const;
   // Whether `client`, the holder or a moved owner's gateway, only waits for a process to reconnect,
-  // and has not confirmed since the request began that this process runs.
-  bool is_idle_holder_unconfirmed(ClientId client, const PendingRequest& request) const;
+  // and has not confirmed within a request's `age` that this process runs.
+  bool is_idle_holder_unconfirmed(ClientId client, Duration age) const;
   // That client's entry, if the owner has no connection to it. Otherwise null.
   const User* find_idle_holder(ClientId client) const;
   // Whether the request is for the owner's tag or process.
@@ -168,7 +173,7 @@ class AttachFence {
   bool has_permit() const;
   // Until the source of a migration has left, a further permit belongs to the same migration. A
   // later one is for the next, and must outlast the first destination's first write.
-  bool has_connected_holder() const;
+  std::vector<ClientId> list_connected_holders() const;
   bool is_standby_request(const PendingRequest& request) const;
   // The last permit has been neither used nor revoked. It may have expired.
   bool is_handover_pending() const;

@@ -209,6 +209,25 @@ TEST_F(AttachFenceTest, OwnerWaitsUntilANewPrimaryKnowsThatItsHolderIsIdle) {
   EXPECT_TRUE(request_claim(kThirdClient, query).is_granted());
 }
 
+TEST_F(AttachFenceTest, RenewalWaitsUntilAnIdleHolderHasCheckedItsProcess) {
+  const auto report_idle_holder = [this] {
+    EXPECT_EQ(submit_change(kClient, Operation::kInspect, 0, kReaderFlag | kNoWriterFlag),
+              ReplyStatus::kOk);
+    world.run_for(500ms);
+  };
+  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
+  report_idle_holder();
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  for (int report_count = 0; report_count < 2; ++report_count) {
+    EXPECT_EQ(allow_handover(), ReplyStatus::kWaitingForDetach);
+    report_idle_holder();
+  }
+  EXPECT_EQ(allow_handover(), ReplyStatus::kOk);
+  EXPECT_EQ(allow_handover(), ReplyStatus::kWaitingForDetach);
+  world.run_for(kClientPresenceTimeout);
+  EXPECT_EQ(allow_handover(), ReplyStatus::kOk);
+}
+
 TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
