@@ -1,0 +1,12 @@
+# `status --wait` ignores a volume with both members in one zone
+
+**Found by** the model that tested the operator's tools.
+
+**Symptom.** With servers in two zones, a volume was created during the first zone's restart. The wait succeeded, and the
+second zone's restart stopped that volume.
+
+**Cause.** `kAwaitedFindingCodes` lacks `volumes_in_one_zone`, and the move to another zone starts later.
+
+**Fix.** None yet.
+
+**Test.** `test_wait_fails_while_a_volume_has_both_members_in_one_zone` is expected to fail.
