@@ -101,6 +101,42 @@ TEST_F(RestoreScenarioTest, VolumeThatFailedOverReplaysOnlyItsChanges) {
   EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 2);
 }
 
+// Both members restart before the restore, and cannot compare their logs before the buddy fails.
+class RestartBeforeRestoreTest : public RestoreScenarioTest {
+ protected:
+  static constexpr const char* kCause = "a restore loses the start_epoch of a running process";
+
+  void SetUp() override {
+    start_with_backup();
+    partition_processes(*old_primary, *old_buddy);
+    lose_all_power();
+    for (SimulatedServer& server : cluster->get_servers()) server.start();
+    cluster->run_for(kReportDelay);
+    cluster->wipe_control_plane();
+    cluster->run_for(2s);
+    ASSERT_TRUE(cluster->execute_request(restore_request_));
+    cluster->run_for(kReportDelay);
+    ASSERT_EQ(confirm_restore(), "");
+    ASSERT_TRUE(is_confirmed());
+    cluster->crash_server(*old_buddy);
+    cluster->run_for(kReportDelay);
+  }
+};
+
+TEST_F(RestartBeforeRestoreTest, VouchReleasesTheWaitingMember) {
+  const proto::WaitingDisks disks = list_waiting_disks();
+  if (disks.disks().empty()) return check_known_failure(/*is_correct=*/false, kCause);
+  ASSERT_EQ(disks.disks_size(), 1);
+  EXPECT_EQ(disks.disks(0).server_name(), old_primary->get_name());
+  ASSERT_TRUE(vouch_for_disks(disks));
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  expect_convergence();
+}
+
+TEST_F(RestartBeforeRestoreTest, PartnerOfTheWaitingMemberCannotBeRemoved) {
+  check_known_failure(!set_mode(*old_buddy, proto::MODE_REMOVED), kCause);
+}
+
 TEST_F(RestoreScenarioTest, VolumeThatLeftBothMembersRecovers) {
   start_with_backup();
   move_off(*old_primary);
