@@ -12,8 +12,9 @@ fallback needs a buddy with space in the survivor's zone.
 
 ## Fix
 
-None yet.
+After four failed directives, the volume chooses another target and releases the empty reservation. See
+[rejoin-behind-cut-link.md](rejoin-behind-cut-link.md).
 
 ## Test
 
-`test_rebuild_replaces_a_target_that_the_survivor_cannot_reach`, expected to fail.
+`test_rebuild_replaces_a_target_that_the_survivor_cannot_reach`.

@@ -1,13 +1,11 @@
 """A rebuild chooses another target if the survivor cannot reach the first."""
 
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import start_partitionable_cluster
 from test_recovery_space import CLUSTER_OPTIONS, create_written_volume
 
 
-@known_bug("a rebuild keeps its reserved target after every failure", is_intermittent=True)
 @in_private_namespaces
 def test_rebuild_replaces_a_target_that_the_survivor_cannot_reach(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 6, *CLUSTER_OPTIONS)
@@ -23,6 +21,5 @@ def test_rebuild_replaces_a_target_that_the_survivor_cannot_reach(create_cluster
         wait_until(
             lambda: cluster.run("server-admin", "remove", "server-2", check=False).returncode == 0,
             "server-2 is removed")
-        with check_known_bug():
-            wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy",
-                       "the volume is rebuilt")
+        wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy",
+                   "the volume is rebuilt")

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
+#include "rpc/timing.h"
+#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -60,6 +62,16 @@ TEST_F(CandidateProbesTest, EveryWaitingMemberGetsItsTurn) {
   EXPECT_EQ(count_probing_members(), 32);
   send_reports(/*member_count=*/80, 11s);
   EXPECT_EQ(count_probing_members(), 80);
+}
+
+// A member whose only reachable server is outside its rack and its partners stalls until it probes.
+TEST_F(CandidateProbesTest, EveryMemberProbesTheFleetWithinTheStallBound) {
+  constexpr int kMemberCount = 33;
+  send_reports(kMemberCount, kStallBound);
+  const int64_t probing_count = std::ranges::count_if(members, &Member::fleet_probe_count);
+  ASSERT_GE(probing_count, kMemberCount - 1);
+  check_known_failure(probing_count == kMemberCount,
+                      "the leader starts at most 16,384 probe connections per 5 s");
 }
 
 TEST_F(CandidateProbesTest, RepeatedProbesDoNotDelayTheFirstOfAnotherMember) {

@@ -229,6 +229,39 @@ TEST_F(ReconfigurationTest, FlappingReusesRetainedCopies) {
   EXPECT_EQ(get_volume().copies.size(), 3U);
 }
 
+class SpareSpaceReplacementTest : public ReconfigurationTest {
+ protected:
+  proto::Grant exhaust_buddy(const std::string& fields = "") {
+    get_server(get_volume().buddy).heartbeat.set_lacks_spare_space(true);
+    world.run_for(2 * kHeartbeatInterval);
+    return request_grant(primary, "partner_health: 2 age_milliseconds: 5000 " + fields);
+  }
+};
+
+TEST_F(SpareSpaceReplacementTest, EveryDiskWithSpareSpaceBecomesTheBuddyInTurn) {
+  replace_buddy(100);
+  for (const Sequence sequence : {200, 300, 400})
+    ASSERT_TRUE(commit(primary, exhaust_buddy(), sequence)) << sequence;
+  EXPECT_EQ(get_volume().copies.size(), servers.size());
+  EXPECT_EQ(exhaust_buddy().epoch(), 0U);
+}
+
+TEST_F(SpareSpaceReplacementTest, RetainedCopyWithSpacePrecedesEmptyDiskWithout) {
+  const FakeServer& retained = replace_buddy(100);
+  call("set_server_mode <name: '{}' mode: MODE_MAINTENANCE>", retained.host.get_name());
+  ASSERT_TRUE(commit(primary, exhaust_buddy(), 200));
+  for (FakeServer& server : servers) server.heartbeat.set_lacks_spare_space(&server != &retained);
+  EXPECT_EQ(DiskId{exhaust_buddy().candidate()}, retained.get_disk());
+}
+
+TEST_F(SpareSpaceReplacementTest, ReturnedMemberThatFailedAPreparePrecedesEmptyDiskWithoutSpace) {
+  replace_buddy(100);
+  buddy.start();
+  for (FakeServer& server : servers) server.heartbeat.set_lacks_spare_space(true);
+  const proto::Grant grant = exhaust_buddy(fmt::format("failed_candidates: {}", buddy.get_disk()));
+  EXPECT_EQ(DiskId{grant.candidate()}, buddy.get_disk());
+}
+
 TEST_F(ReconfigurationTest, WaitPolicyRefusesReplacement) {
   call("update_settings <recovery_policy: POLICY_WAIT_FOR_BUDDY server_wait_seconds: 3>");
   buddy.stop();

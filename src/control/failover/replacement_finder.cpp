@@ -10,7 +10,7 @@
 namespace buddy {
 namespace {
 
-// With this many retained copies, one of them is chosen even in the member's zone.
+// With this many retained copies, any of them that has space is chosen, even in the member's zone.
 constexpr size_t kMaxRetainedCount = 3;
 
 bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const Disk& disk) {
@@ -91,11 +91,11 @@ bool ReplacementFinder::is_replacement_allowed() const {
 }
 
 const Disk* ReplacementFinder::find_replacement() const {
-  const Disk* replacement = find_retained_copy();
-  if (replacement == nullptr && may_join_empty())
-    replacement = find_empty_buddy(/*ignores_floor=*/false);
-  if (replacement == nullptr && !is_bug_seeded("last_resort_is_no_candidate"))
-    replacement = find_last_resort();
+  const Disk* replacement = find_usable_disk();
+  const bool is_blocked = replacement != nullptr && is_blocked_like_partner(*replacement);
+  if ((replacement == nullptr || is_blocked) && !is_bug_seeded("last_resort_is_no_candidate")) {
+    if (const Disk* last_resort = find_last_resort(/*scans_fleet=*/!is_blocked)) return last_resort;
+  }
   // Reads, trims and attaches need a buddy, but none of its space.
   if (replacement == nullptr && may_join_empty() &&
       decode_report(request_).partner_health == Health::kUnreachable) {
@@ -104,6 +104,19 @@ const Disk* ReplacementFinder::find_replacement() const {
     if (!awaits_probes) return find_empty_buddy(/*ignores_floor=*/true);
   }
   return replacement;
+}
+
+const Disk* ReplacementFinder::find_usable_disk() const {
+  const bool has_many_copies = volume_.copies.size() >= 2 + kMaxRetainedCount;
+  const Disk* retained =
+      find_retained_copy(has_many_copies ? Requirement::kSpace : Requirement::kPlacement);
+  if (retained != nullptr || !may_join_empty()) return retained;
+  const Disk* empty = find_empty_buddy(/*ignores_floor=*/false);
+  if (empty == nullptr ? !has_many_copies : !is_limited_by_space(context_, volume_, *empty))
+    return empty;
+  // A further copy would accept no write.
+  retained = find_retained_copy(has_many_copies ? Requirement::kNone : Requirement::kSpace);
+  return retained != nullptr ? retained : empty;
 }
 
 void ReplacementFinder::request_probes(CandidateProbes& probes, const Disk* replacement) const {
@@ -120,6 +133,14 @@ const Disk* ReplacementFinder::find_empty_buddy(bool ignores_floor) const {
                                        linked_disks_ ? &*linked_disks_ : nullptr);
 }
 
+// Such a disk serves reads, but is no better than a partner that blocks writes for the same reason.
+bool ReplacementFinder::is_blocked_like_partner(const Disk& disk) const {
+  return is_limited_by_space(context_, volume_, disk) &&
+         is_limited_by_space(context_, volume_, partner_) &&
+         context_.monitor.get_status(partner_).condition == proto::CONDITION_HEALTHY &&
+         decode_report(request_).partner_health == Health::kBlocked;
+}
+
 Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   const DiskStatus& status = context_.monitor.get_status(disk);
   Health health = to_health(status.condition);
@@ -127,13 +148,7 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   if (status.is_lagging || is_network_congested_ || (link != nullptr && link->is_lagging())) {
     health = std::max(health, Health::kDegraded);
   }
-  // It serves reads, but is no better than a partner that blocks writes for the same reason.
-  if (is_limited_by_space(context_, volume_, disk) &&
-      is_limited_by_space(context_, volume_, partner_) &&
-      context_.monitor.get_status(partner_).condition == proto::CONDITION_HEALTHY &&
-      decode_report(request_).partner_health == Health::kBlocked) {
-    health = std::max(health, Health::kBlocked);
-  }
+  if (is_blocked_like_partner(disk)) health = std::max(health, Health::kBlocked);
   if (!status.is_reachable || disk.is_unverified(volume_) || context_.has_pending_change(disk) ||
       contains_disk(message_.unreachable_peers(), disk)) {
     health = Health::kUnreachable;
@@ -199,7 +214,7 @@ uint64_t ReplacementFinder::count_useful_sequences(const Copy& copy) const {
              : copy.coverage.subtract(volume_.find_copy(member_.id)->coverage).count_sequences();
 }
 
-const Disk* ReplacementFinder::find_retained_copy() const {
+const Disk* ReplacementFinder::find_retained_copy(Requirement requirement) const {
   const Disk* best = nullptr;
   std::tuple<bool, bool, int64_t, uint64_t> best_score;
   for (const Copy& copy : volume_.copies) {
@@ -214,14 +229,15 @@ const Disk* ReplacementFinder::find_retained_copy() const {
     const uint64_t useful_count = count_useful_sequences(copy);
     const std::tuple score(candidate.is_complete, is_usable, -int64_t{candidate.failure_rank},
                            useful_count);
-    const bool is_well_placed =
-        disk.server->mode == proto::MODE_ACTIVE && !context_.monitor.get_status(disk).is_lagging &&
-        !placement_.is_on_probation(disk) && !is_limited_by_space(context_, volume_, disk) &&
-        (disk.server->zone_index != member_.server->zone_index ||
-         context_.state.zone_names.size() == 1);
-    const bool is_suitable = is_member_complete_
-                                 ? is_well_placed || volume_.copies.size() >= 2 + kMaxRetainedCount
-                                 : useful_count > 0;
+    const bool is_well_placed = disk.server->mode == proto::MODE_ACTIVE &&
+                                !context_.monitor.get_status(disk).is_lagging &&
+                                !placement_.is_on_probation(disk) &&
+                                (disk.server->zone_index != member_.server->zone_index ||
+                                 context_.state.zone_names.size() == 1);
+    const bool meets_requirement =
+        (requirement < Requirement::kSpace || !is_limited_by_space(context_, volume_, disk)) &&
+        (requirement < Requirement::kPlacement || is_well_placed);
+    const bool is_suitable = is_member_complete_ ? meets_requirement : useful_count > 0;
     if (is_suitable && (best == nullptr || score > best_score)) {
       best = &disk;
       best_score = score;
@@ -230,7 +246,7 @@ const Disk* ReplacementFinder::find_retained_copy() const {
   return best;
 }
 
-const Disk* ReplacementFinder::find_last_resort() const {
+const Disk* ReplacementFinder::find_last_resort(bool scans_fleet) const {
   const Disk* best = nullptr;
   std::tuple<bool, uint32_t, Health> best_rank;
   const auto consider = [&](const Disk& disk, bool is_retained) {
@@ -249,7 +265,7 @@ const Disk* ReplacementFinder::find_last_resort() const {
     if (may_join_empty() || count_useful_sequences(copy) > 0)
       consider(context_.get_disk(copy.disk), true);
   }
-  if (!may_join_empty()) return best;
+  if (!scans_fleet || !may_join_empty()) return best;
   for (const Disk* disk : linked_disks_ ? *linked_disks_ : context_.state.disks_by_index)
     consider(*disk, false);
   return best;

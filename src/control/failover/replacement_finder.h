@@ -31,16 +31,22 @@ class ReplacementFinder {
   uint32_t get_failure_rank(const Disk& disk) const;
 
  private:
+  // What a complete member requires of a retained copy. kPlacement includes kSpace.
+  enum class Requirement : uint8_t { kNone, kSpace, kPlacement };
+
   // Null if the member reports no link to `disk`, or no lagging link at all.
   const proto::LinkReport* find_link(const Disk& disk) const;
   bool is_link_slow(const Disk& disk) const;
   bool is_reported_faulty(const Disk& disk) const;
+  bool is_blocked_like_partner(const Disk& disk) const;
   bool may_join_empty() const;
   // Higher is better, and 0 is of no use to an incomplete member.
   uint64_t count_useful_sequences(const Copy& copy) const;
-  const Disk* find_retained_copy() const;
+  const Disk* find_usable_disk() const;
+  const Disk* find_retained_copy(Requirement requirement) const;
   const Disk* find_empty_buddy(bool ignores_floor) const;
-  const Disk* find_last_resort() const;
+  // Without `scans_fleet`, it considers only the retained copies.
+  const Disk* find_last_resort(bool scans_fleet) const;
 
   LeaderContext& context_;
   Placement& placement_;

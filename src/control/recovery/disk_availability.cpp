@@ -19,6 +19,8 @@ constexpr size_t kMinMassOutageServers = 2;
 // one copy, so this is much shorter than the wait for an absent server.
 constexpr Duration kReplacedDiskWait = 30s;
 constexpr Duration kMinReplayDeadline = 30s;
+// Longer than the back-off and the hold-down between two attempts of a volume.
+constexpr Duration kFailedJoinLifetime = 2min;
 
 // The rest of the absence's length is left for the hold-down, and for noticing the return.
 Deadline make_replay_deadline(Duration absence, MonotonicTime start_time) {
@@ -47,6 +49,7 @@ void AvailabilityTracker::update(MonotonicTime now) {
   if (is_due) {
     next_update_time_ = now + kUpdateInterval;
     detect_mass_outage(now);
+    detect_partition(now);
   }
   std::erase_if(unsettled_indexes_, [&](uint32_t index) {
     const Disk& disk = *context_.get_state().disks_by_index[index];
@@ -69,6 +72,30 @@ Deadline AvailabilityTracker::get_replay_deadline(DiskId disk, MonotonicTime sta
   // This leader has not seen the absence, which may have been long.
   return make_replay_deadline(seconds(context_.get_state().settings.server_wait_seconds()),
                               start_time);
+}
+
+void AvailabilityTracker::record_failed_join(DiskId disk, MonotonicTime now) {
+  failed_join_times_[context_.get_state().disks.find(disk)->server->index] = now;
+}
+
+MonotonicTime AvailabilityTracker::get_rejoin_wait_end(DiskId disk,
+                                                       MonotonicTime start_time) const {
+  const ClusterState& state = context_.get_state();
+  const MonotonicTime partition_wait_end =
+      std::min(start_time + seconds(state.settings.outage_wait_seconds()),
+               last_partition_time_ + seconds(state.settings.server_wait_seconds()));
+  return std::max(get_wait_end(*state.disks.find(disk), start_time), partition_wait_end);
+}
+
+void AvailabilityTracker::detect_partition(MonotonicTime now) {
+  std::erase_if(failed_join_times_,
+                [now](const auto& entry) { return now >= entry.second + kFailedJoinLifetime; });
+  // Joins fail at both ends of a link.
+  const size_t link_count = failed_join_times_.size() / 2;
+  if (link_count >= kMinMassOutageServers &&
+      link_count * 100 >= context_.get_state().servers.size() * kMassOutagePercent) {
+    last_partition_time_ = now;
+  }
 }
 
 void AvailabilityTracker::detect_mass_outage(MonotonicTime now) {

@@ -4,6 +4,7 @@
 // how long a returning disk must be stable before volumes move back to it.
 
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -58,6 +59,10 @@ class AvailabilityTracker {
   MonotonicTime get_deadline(DiskId disk) const { return get_entry(disk).deadline; }
   // When the replays to the disk that began at `start_time` are due.
   Deadline get_replay_deadline(DiskId disk, MonotonicTime start_time) const;
+  // A member has failed to pair with `disk`, although the leader hears both.
+  void record_failed_join(DiskId disk, MonotonicTime now);
+  // When the wait ends for a volume whose attempts to pair with `disk` fail since `start_time`.
+  MonotonicTime get_rejoin_wait_end(DiskId disk, MonotonicTime start_time) const;
   // A rack, or 5% of the servers, is absent and has not yet been awaited for the outage wait.
   bool is_mass_outage() const { return is_mass_outage_; }
 
@@ -78,6 +83,7 @@ class AvailabilityTracker {
 
   const Entry& get_entry(DiskId disk) const;
   void detect_mass_outage(MonotonicTime now);
+  void detect_partition(MonotonicTime now);
   void classify_disk(const Disk& disk, MonotonicTime now);
   MonotonicTime get_hold_down_end(const DiskStatus& status, const Entry& entry) const;
   MonotonicTime get_wait_end(const Disk& disk, MonotonicTime absence_time) const;
@@ -91,6 +97,10 @@ class AvailabilityTracker {
   MonotonicTime next_update_time_;
   bool is_mass_outage_ = false;
   std::optional<MonotonicTime> last_outage_time_;
+  // By ServerRecord::index: the last failed join, if it is recent.
+  std::map<uint32_t, MonotonicTime> failed_join_times_;
+  // The last time at which those failures were as widespread as a mass outage.
+  MonotonicTime last_partition_time_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

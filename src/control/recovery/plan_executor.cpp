@@ -15,6 +15,7 @@ constexpr uint32_t kMinReportedFailureCount = 3;
 constexpr uint32_t kFailuresPerTarget = 4;
 // A little longer than the core repeats a directive.
 constexpr Duration kDirectiveTimeout = 6s;
+constexpr Duration kPreferredPairingInterval = 30s;
 // Several attempts to restore service fit in the stall bound.
 constexpr Duration kRestorationDirectiveTimeout = 1s;
 // Each directive pauses its volume until the commit. Bounding those in flight keeps the commits
@@ -48,6 +49,10 @@ bool has_exhausted_spare_space(const RecoveryContext& context, const VolumeTask&
           context.get_disk_status(task.unfinished_fill_target).lacks_spare_space);
 }
 
+bool has_renewed_pair(const Volume& volume, const VolumeTask& task) {
+  return task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
+}
+
 void record_failed_target(VolumeTask& task) {
   const DiskId target = task.unfinished_fill_target;
   if (target == DiskId{}) return;
@@ -65,9 +70,11 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   PlanHints hints{.move = rebalancer_.find_move(volume.id)};
   if (const auto entry = tasks_.find(volume.id); entry != tasks_.end()) {
     const VolumeTask& task = entry->second;
-    hints.has_renewed_pair = task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
+    hints.has_renewed_pair = has_renewed_pair(volume, task);
     hints.failure_count = task.failure_count;
     hints.failed_targets = task.failed_targets;
+    hints.excluded_disks = task.join_failures.get_excluded_disks();
+    hints.demoted_disks = task.demoted_disks;
     hints.has_exhausted_spare_space =
         has_exhausted_spare_space(context_, task) && !volume.is_member(task.unfinished_fill_target);
   }
@@ -80,9 +87,27 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   return plan;
 }
 
+void PlanExecutor::update_hints(const Volume& volume, MonotonicTime now) {
+  const auto entry = tasks_.find(volume.id);
+  if (entry == tasks_.end()) return;
+  VolumeTask& task = entry->second;
+  if (has_renewed_pair(volume, task) && task.renewal_proposer == volume.buddy &&
+      std::ranges::count(task.demoted_disks, volume.buddy) == 0) {
+    task.demoted_disks.push_back(volume.buddy);
+  }
+  if (task.join_failures.update_exclusions(volume, inputs_.disks, now)) {
+    // The next target inherits neither the back-off nor the outstanding directive.
+    task.failure_count = 0;
+    task.backoff_end_time = {};
+    task.directive_epoch = {};
+    task.next_pairing_time = now + kPreferredPairingInterval;
+  }
+}
+
 void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoin) {
   ++work_count_;
   const Volume* volume = context_.get_state().volumes.find(id);
+  if (volume != nullptr) update_hints(*volume, now);
   VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
   rebalancer_.set_space_needed(
       id, plan.step == PlanStep::kWait && plan.wait_reason == WaitReason::kNoSpace &&
@@ -106,6 +131,12 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   if (task.fill && !can_continue_fill(*volume, *task.fill, plan)) cancel_fill(id, task, now);
   if (plan.released_disk != DiskId{} && !context_.release_copy(id, plan.released_disk)) {
     schedule_retry(id, now + kBusyRetryDelay);
+  }
+  if (plan.preferred_pairing && now >= task.next_pairing_time && task.directive_epoch == Epoch{} &&
+      context_.send_directive(id, plan.preferred_pairing->proposer,
+                              plan.preferred_pairing->candidate)) {
+    task.next_pairing_time = now + add_jitter(context_.get_runtime(), kPreferredPairingInterval);
+    ++counters_.directives;
   }
   const bool is_waiting = plan.step == PlanStep::kWait;
   if (is_waiting && plan.wait_reason == WaitReason::kNoSpace) {
@@ -204,6 +235,11 @@ void PlanExecutor::take_step(const Volume& volume, VolumeTask& task, const Volum
   if (task.directive_epoch != Epoch{} && plan.step == PlanStep::kReconfigure) {
     const MonotonicTime deadline = task.directive_time + get_directive_timeout(plan);
     if (now < deadline) return schedule_retry(volume.id, deadline);
+    if (plan.candidate == task.directive_candidate && !volume.is_member(plan.candidate) &&
+        !is_restoration_directive(plan)) {
+      task.join_failures.record_failure(plan.candidate, now - kDirectiveTimeout);
+      inputs_.disks.record_failed_join(plan.candidate, now);
+    }
     back_off(volume.id, task, now);
     if (is_restoration_directive(plan)) schedule_retry(volume.id, now);
     return;
@@ -253,7 +289,11 @@ bool PlanExecutor::send_directive(const Volume& volume, VolumeTask& task, const 
   if (!context_.send_directive(volume.id, plan.source, plan.candidate)) return false;
   task.directive_epoch = volume.epoch;
   task.directive_time = now;
-  if (volume.is_member(plan.candidate)) task.renewal_epoch = volume.epoch;
+  task.directive_candidate = plan.candidate;
+  if (volume.is_member(plan.candidate)) {
+    task.renewal_epoch = volume.epoch;
+    task.renewal_proposer = plan.source;
+  }
   recent_directives_[volume.id] = now;
   schedule_retry(volume.id, now + get_directive_timeout(plan));
   ++counters_.directives;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control/recovery/fill_queue.h"
+#include "control/recovery/join_failures.h"
 #include "control/recovery/rebalancer.h"
 #include "control/recovery/return_queue.h"
 #include "control/recovery/volume_plan.h"
@@ -30,8 +31,14 @@ struct VolumeTask {
   // The epoch for which a directive is outstanding, or 0.
   Epoch directive_epoch{};
   MonotonicTime directive_time;
+  DiskId directive_candidate{};
+  JoinFailures join_failures;
+  // The earliest time for the next attempt of VolumePlan::preferred_pairing.
+  MonotonicTime next_pairing_time;
   // The epoch in which a move asked to renew the pair, or 0.
   Epoch renewal_epoch{};
+  DiskId renewal_proposer{};
+  std::vector<DiskId> demoted_disks;  // See PlanHints.
   uint32_t failure_count = 0;
   std::vector<DiskId> failed_targets;  // See PlanHints.
   // The target of the last fill, unless that has been recorded.
@@ -78,6 +85,7 @@ class PlanExecutor {
 
  private:
   void erase_task(VolumeId volume, MonotonicTime now);
+  void update_hints(const Volume& volume, MonotonicTime now);
   void set_wait_reason(VolumeTask& task, std::optional<WaitReason> reason);
   bool can_continue_fill(const Volume& volume, const RunningFill& fill,
                          const VolumePlan& plan) const;

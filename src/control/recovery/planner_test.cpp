@@ -64,6 +64,26 @@ class PlannerTest : public ::testing::Test, protected ScriptedRecoveryContext {
     expect_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
   }
 
+  void wait_for_directive(DiskId proposer, DiskId candidate, Duration timeout) {
+    directives.clear();
+    ASSERT_TRUE(world.run_until(
+        [&] {
+          return directives.contains(volume_.id) &&
+                 directives[volume_.id] == SentDirective{proposer, candidate};
+        },
+        timeout));
+  }
+
+  // Drains A. The client does not reach B, so a failover reverts the swap of the roles.
+  void revert_swap_of_drain() {
+    set_mode(kA, proto::MODE_DRAINING);
+    run_for();
+    commit_directive(kB, kA, 1000);
+    finish_fill(kB, kC, {0, 1000}, FillPriority::kDrain);
+    reconfigure(volume_, kA, kB, 1000);
+    run_for();
+  }
+
   bool is_at_rest() const { return fills.empty() && directives.empty(); }
 
   std::vector<DiskId> list_copies() const {
@@ -342,6 +362,20 @@ TEST_F(PlannerTest, PartialCopiesAreMergedWhenTooManyAreRetained) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, DiskId{6}));
 }
 
+TEST_F(PlannerTest, CopiesWithoutSpareSpaceAreMergedOnlyIntoABuddyWithSpace) {
+  full_disks = {all_disks.begin(), all_disks.end()};
+  replace_buddy();
+  for (uint64_t disk = 4; disk <= 6; ++disk) {
+    statuses[volume_.buddy].lacks_spare_space = true;
+    reconfigure(volume_, kA, DiskId{disk}, 300 * disk);
+  }
+  run_for(2s);
+  EXPECT_TRUE(is_at_rest());
+  full_disks.clear();
+  run_for(2s);
+  expect_fill(kA, DiskId{6}, {900, 1800}, FillPriority::kUnderReplicated);
+}
+
 TEST_F(PlannerTest, ReplayIsUrgentWhenTooManyCopiesAreRetained) {
   replace_buddy();
   for (uint64_t disk = 4; disk <= 6; ++disk) reconfigure(volume_, kA, DiskId{disk}, 300 * disk);
@@ -373,6 +407,94 @@ TEST_F(PlannerTest, IgnoredDirectiveIsRepeated) {
   directives.clear();
   run_for(8s);
   commit_directive(kA, kB, 1500);
+}
+
+TEST_F(PlannerTest, CopyThatCannotRejoinIsReplacedAfterTheServerWait) {
+  reconfigure(volume_, kA, kC, 900);
+  reconfigure(add_volume(kB, kA), kB, kC, 900);
+  run_for(15min - 1s);
+  EXPECT_TRUE(fills.empty());
+  run_for(3s);
+  finish_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
+}
+
+TEST_F(PlannerTest, PartitionThatTheLeaderDoesNotSeeGetsTheOutageWait) {
+  reconfigure(volume_, kA, kC, 900);
+  for (const auto& [primary, buddy] : {std::pair(kB, kA), std::pair(kD, kE), std::pair(kE, kD)})
+    reconfigure(add_volume(primary, buddy), primary, kC, 900);
+  EXPECT_FALSE(world.run_until([&] { return !fills.empty(); }, 1h - 1s));
+  run_for(3s);
+  expect_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+}
+
+TEST_F(PlannerTest, RejoinIsAttemptedDuringTheFullCopyThatReplacesIt) {
+  reconfigure(volume_, kA, kC, 900);
+  run_for(16min);
+  ASSERT_TRUE(volume_.find_copy(kC)->is_reserved);
+  wait_for_directive(kA, kB, 1min);
+  commit_directive(kA, kB, 1500);
+  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
+}
+
+TEST_F(PlannerTest, NewLeaderResumesTheFullCopyThatReplacesARejoin) {
+  reconfigure(volume_, kA, kC, 900);
+  run_for(16min);
+  start_term();
+  run_for(30s);
+  expect_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+}
+
+TEST_F(PlannerTest, DrainedCopyThatCannotRejoinIsNotAwaited) {
+  reconfigure(volume_, kA, kC, 900);
+  set_mode(kB, proto::MODE_DRAINING);
+  run_for(30s);
+  finish_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
+}
+
+TEST_F(PlannerTest, RebuildAlternatesBetweenTargetsThatCannotJoin) {
+  replace_buddy();
+  full_disks = {all_disks.begin(), all_disks.end()};
+  for (const DiskId disk : {kD, kE}) full_disks.erase(disk);
+  lose_disk(kB);
+  for (const DiskId target : {kD, kE, kD, kE})
+    ASSERT_NO_FATAL_FAILURE(wait_for_directive(kA, target, 30s));
+  commit_directive(kA, kE, 1000);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC, kE));
+  expect_fill(kA, kE, {0, 1000}, FillPriority::kUnderReplicated);
+}
+
+TEST_F(PlannerTest, DrainReplacesATargetThatCannotJoin) {
+  set_mode(kB, proto::MODE_DRAINING);
+  run_for();
+  commit_directive(kA, kB, 1000);
+  finish_fill(kA, kC, {0, 1000}, FillPriority::kDrain);
+  run_for(30s);
+  expect_fill(kA, kD, {0, 1000}, FillPriority::kDrain);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, kD));
+}
+
+TEST_F(PlannerTest, DrainMakesItsTargetThePrimaryIfTheSurvivorLosesThatRole) {
+  revert_swap_of_drain();
+  commit_directive(kA, kC, 1100);
+  finish_fill(kA, kC, {1000, 1100}, FillPriority::kReplay);
+  commit_directive(kC, kA, 1200);
+  finish_fill(kC, kB, {1100, 1200}, FillPriority::kDrain);
+  commit_directive(kC, kB, 1300);
+  finish_fill(kC, kB, {1200, 1300}, FillPriority::kReplay);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
+}
+
+TEST_F(PlannerTest, DrainChoosesAnotherTargetIfTheFirstAlsoLosesThePrimaryRole) {
+  revert_swap_of_drain();
+  commit_directive(kA, kC, 1000);
+  commit_directive(kC, kA, 1000);
+  reconfigure(volume_, kA, kC, 1000);
+  run_for();
+  finish_fill(kC, kD, {0, 1000}, FillPriority::kDrain);
+  commit_directive(kA, kD, 1100);
 }
 
 TEST_F(PlannerTest, DrainPreCopiesBeforeItSwapsAndKeepsItsTargetAcrossTerms) {

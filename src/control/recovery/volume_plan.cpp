@@ -72,6 +72,16 @@ class VolumePlanner {
     return {};
   }
 
+  bool is_excluded(DiskId disk) const {
+    return std::ranges::count(hints_.excluded_disks, disk) > 0;
+  }
+
+  bool is_demoted(DiskId disk) const { return std::ranges::count(hints_.demoted_disks, disk) > 0; }
+
+  DiskId choose_new_target(DiskId survivor) const {
+    return context_.choose_copy_target_except(volume_, survivor, hints_.excluded_disks);
+  }
+
   bool is_reserved(DiskId disk) const {
     const Copy* copy = volume_.find_copy(disk);
     return copy != nullptr && copy->is_reserved;
@@ -271,20 +281,20 @@ class VolumePlanner {
     if (context_.get_state().zone_names.size() == 1) return {};
     const auto is_suitable = [&](DiskId disk) {
       return disk != DiskId{} && !is_same_zone(survivor, disk) && can_take_full_copy(disk) &&
-             !lacks_spare_space(disk) &&
+             !lacks_spare_space(disk) && !is_excluded(disk) &&
              !context_.get_state().disks.find(disk)->is_unverified(volume_);
     };
     for (const Copy& copy : volume_.copies) {
       if (is_suitable(copy.disk)) return copy.disk;
     }
-    const DiskId target = context_.choose_copy_target(volume_, survivor);
+    const DiskId target = choose_new_target(survivor);
     return is_suitable(target) ? target : DiskId{};
   }
 
   // The buddy, unless it cannot take a full copy, or shares the survivor's zone without need.
   DiskId choose_rebuild_target(DiskId survivor) const {
     const DiskId buddy = volume_.get_other_member(survivor);
-    if (!can_take_full_copy(buddy)) return context_.choose_copy_target(volume_, survivor);
+    if (!can_take_full_copy(buddy)) return choose_new_target(survivor);
     if (!is_same_zone(survivor, buddy)) return buddy;
     const DiskId target = choose_target_in_other_zone(survivor);
     return target != DiskId{} ? target : buddy;
@@ -321,7 +331,7 @@ class VolumePlanner {
       if (volume_.is_member(copy.disk) || !copy.is_reserved || !can_pair(survivor, copy.disk))
         continue;
       if (get_disk(copy.disk).availability != Availability::kStable) continue;
-      if (has_outgrown_disk(copy.disk)) continue;
+      if (has_outgrown_disk(copy.disk) || is_excluded(copy.disk)) continue;
       if (has_base_data(copy) ? !is_replay_enabled : is_waiting) continue;
       if (is_leaving(copy.disk) && (is_buddy_eligible || !has_base_data(copy))) continue;
       const uint64_t bytes = sizes_.estimate_missing_bytes(volume_, copy.disk);
@@ -350,7 +360,7 @@ class VolumePlanner {
     const DiskId buddy = volume_.get_other_member(survivor);
     if (!get_disk(buddy).is_writable) return make_wait(WaitReason::kAbsentCopy, awaited);
     if (get_disk(buddy).is_draining) {
-      const DiskId replacement = context_.choose_copy_target(volume_, survivor);
+      const DiskId replacement = choose_new_target(survivor);
       if (replacement != DiskId{}) {
         return plan_step(PlanStep::kReconfigure, survivor, replacement, FillPriority::kDrain);
       }
@@ -358,7 +368,10 @@ class VolumePlanner {
     SequenceRanges ranges = get_single_copy_ranges(buddy);
     const bool is_urgent = !ranges.empty() || has_too_many_copies();
     for (const Copy& copy : volume_.copies) {
-      if (has_base_data(copy) || (!has_too_many_copies() && !is_leaving(copy.disk))) continue;
+      // A copy that has used up one disk's spare space would take the buddy's from the writes.
+      const bool should_merge =
+          has_too_many_copies() && (!lacks_spare_space(copy.disk) || has_space(buddy));
+      if (has_base_data(copy) || (!should_merge && !is_leaving(copy.disk))) continue;
       ranges.add(copy.coverage.intersect(get_gap(buddy)));
     }
     if (ranges.empty()) {
@@ -374,7 +387,7 @@ class VolumePlanner {
     // The fill has no reservation, and its size is unknown. So it may use the spare space of one
     // disk, and after that only a disk that could store the whole volume.
     if (lacks_spare_space(buddy) || (hints_.has_exhausted_spare_space && !has_space(buddy))) {
-      const DiskId target = context_.choose_copy_target(volume_, survivor);
+      const DiskId target = choose_new_target(survivor);
       if (target == DiskId{} || lacks_spare_space(target)) return make_wait(WaitReason::kNoSpace);
       return plan_step(PlanStep::kReconfigure, survivor, target, priority);
     }
@@ -404,6 +417,10 @@ class VolumePlanner {
     if (const SequenceRanges gap = get_gap(target); !gap.empty()) {
       return plan_fill(target, gap, priority);
     }
+    // The client may not reach the survivor. The target then replaces it and becomes the next
+    // survivor, whose target is the retained copy of this one.
+    if (is_drain && is_demoted(survivor) && survivor != volume_.primary && !is_demoted(target))
+      return plan_step(PlanStep::kReconfigure, outgoing_disk, target, priority);
     VolumePlan plan = plan_step(PlanStep::kReconfigure, survivor, target, priority);
     // A buddy that replaced its primary directly would first have to wait out the lease.
     if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = outgoing_disk;
@@ -452,28 +469,32 @@ class VolumePlanner {
 
   bool can_continue_move(DiskId target) const {
     const DiskAvailability& disk = get_disk(target);
-    return !disk.is_draining && (disk.is_writable || is_recently_absent(target));
+    return !disk.is_draining && !is_excluded(target) &&
+           (disk.is_writable || is_recently_absent(target));
   }
 
   bool has_failed_as_target(DiskId disk) const {
     return std::ranges::count(hints_.failed_targets, disk) > 0;
   }
 
-  // A failed target is the last choice, because the members may be unable to reach it.
+  // A failed target is the last choice, because the members may be unable to reach it. So is a
+  // second disk that cannot stay the primary.
   DiskId choose_drain_target(DiskId survivor) const {
+    std::vector<DiskId> avoided_disks(hints_.failed_targets.begin(), hints_.failed_targets.end());
+    std::ranges::copy(hints_.excluded_disks, std::back_inserter(avoided_disks));
+    if (is_demoted(survivor))
+      std::ranges::copy(hints_.demoted_disks, std::back_inserter(avoided_disks));
     DiskId failed_target{};
     for (const Copy& copy : volume_.copies) {
       if (!volume_.is_member(copy.disk) && copy.is_reserved && can_pair(survivor, copy.disk) &&
           can_continue_move(copy.disk)) {
-        if (!has_failed_as_target(copy.disk)) return copy.disk;
+        if (std::ranges::count(avoided_disks, copy.disk) == 0) return copy.disk;
         failed_target = copy.disk;
       }
     }
-    const DiskId target =
-        context_.choose_copy_target_except(volume_, survivor, hints_.failed_targets);
-    if (target != DiskId{} || hints_.failed_targets.empty()) return target;
-    return failed_target != DiskId{} ? failed_target
-                                     : context_.choose_copy_target(volume_, survivor);
+    const DiskId target = context_.choose_copy_target_except(volume_, survivor, avoided_disks);
+    if (target != DiskId{} || avoided_disks.empty()) return target;
+    return failed_target != DiskId{} ? failed_target : choose_new_target(survivor);
   }
 
   // During a repair, a redundant copy stays as long as it may yet save work or restore service.
@@ -482,6 +503,7 @@ class VolumePlanner {
       if (volume_.is_member(copy.disk) || copy.disk == plan.target) continue;
       if (!context_.get_intact_copies().is_releasable(volume_, copy.disk)) continue;
       if (is_pair_complete || has_too_many_copies()) return copy.disk;
+      if (is_excluded(copy.disk) && copy.coverage.empty()) return copy.disk;
       const auto is_other_reachable_copy = [&](const Copy& other) {
         return other.disk != copy.disk && get_disk(other.disk).is_readable;
       };
@@ -503,7 +525,22 @@ class VolumePlanner {
 }  // namespace
 
 VolumePlan plan_volume(const PlanInputs& inputs, const Volume& volume, const PlanHints& hints) {
-  return VolumePlanner(inputs, volume, hints).plan_next_step();
+  const auto plan_without = [&](std::span<const DiskId> excluded_disks) {
+    PlanHints changed_hints = hints;
+    changed_hints.excluded_disks = excluded_disks;
+    return VolumePlanner(inputs, volume, changed_hints).plan_next_step();
+  };
+  const VolumePlan preferred = plan_without({});
+  for (auto disks = hints.excluded_disks; !disks.empty(); disks = disks.subspan(1)) {
+    VolumePlan plan = plan_without(disks);
+    if (plan.step == PlanStep::kWait && plan.wait_reason == WaitReason::kNoSpace) continue;
+    if (preferred.step == PlanStep::kReconfigure &&
+        std::ranges::count(disks, preferred.candidate) > 0) {
+      plan.preferred_pairing = {preferred.source, preferred.candidate};
+    }
+    return plan;
+  }
+  return preferred;
 }
 
 }  // namespace buddy

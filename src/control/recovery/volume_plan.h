@@ -40,6 +40,11 @@ struct Move {
   DiskId to{};
 };
 
+struct Pairing {
+  DiskId proposer{};
+  DiskId candidate{};
+};
+
 struct VolumePlan {
   PlanStep step = PlanStep::kNone;
   WaitReason wait_reason{};
@@ -54,6 +59,9 @@ struct VolumePlan {
   uint64_t estimated_bytes = 0;
   // A copy to release now, beside the step, or 0.
   DiskId released_disk{};
+  // A reconfiguration with an excluded disk that would be better than the step. It is attempted
+  // now and then, beside the step.
+  std::optional<Pairing> preferred_pairing;
 };
 
 // What the planner remembers of a volume. Losing it costs at most a repeated or abandoned step.
@@ -66,13 +74,17 @@ struct PlanHints {
   uint32_t failure_count = 0;
   // The disks to which fills have repeatedly failed, since the last progress.
   std::span<const DiskId> failed_targets;
+  // See JoinFailures. If the volume has no other target, the first of them is attempted again.
+  std::span<const DiskId> excluded_disks;
+  // A move has made these disks the primary, and a failover has reverted that.
+  std::span<const DiskId> demoted_disks;
   // The last fill has used up the spare space of a former member without finishing.
   bool has_exhausted_spare_space = false;
 };
 
 struct PlanInputs {
   RecoveryContext& context;
-  const AvailabilityTracker& disks;
+  AvailabilityTracker& disks;
   const CopySizes& sizes;
 };
 
