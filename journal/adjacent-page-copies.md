@@ -1,22 +1,16 @@
-# One damaged range hit both copies of a page
+# An upgraded store kept both copies of a page adjacent
 
-**Found by** the model that built the repair of damaged blocks, and recorded as unsolved.
+**Found by** the model that separated the copies of new pages.
 
-**Symptom.** Two adjacent corrupt blocks quarantined the whole store, which may hold a volume's last copy.
+**Symptom.** Damage to two adjacent blocks failed a whole store from before 0.3.0, also long after its upgrade.
 
-**Cause.** A page's second copy directly followed the first. The log had the same mistake: both header copies of a batch
-without data were adjacent.
+**Cause.** Only a merge or the cleaner rewrote a page, and a shard without writes has neither.
 
-**Fix.** Pages fill the first half of a segment, and their second copies the second half, usually 512 KiB later. That takes
-two writes instead of one, and no space. A batch without data is padded to three blocks. Each header block also carries
-as many preceding headers as fit, in space that was zero.
+**Fix.** After opening, the store reads the block behind the first page of each shard's base. If that is the page's copy, a merge of the shard
+becomes due, within the usual budget, and the segment table is rewritten. A flag in the manifest was rejected, because stores that are already
+upgraded lack it.
 
-**Wrong guess.** The bug stayed open because every pointer seemed to need a flag for its layout. It does not: a repair tries
-both locations, and the checksum decides.
+**Cost.** At most one background read per shard at each start, and one rewrite of the index. The old risk lasts until that has finished.
 
-**Limits.** Pages of format 3 stay adjacent until they are rewritten. A range still fails the store if it covers both
-superblocks (nine blocks), or a whole batch and all later ones of its segment (at least three blocks) in the log since the
-last checkpoint.
-
-**Tests.** `test_store_survives_two_adjacent_damaged_blocks`, and in `StoreDamageTest`: `SurvivesDamageToAnyTwoAdjacentBlocks`,
-`PagesSurviveDamageToHalfTheirSegment` and `LaterBatchRestoresHeadersOfDamagedRange`.
+**Test.** `test_upgraded_store_survives_damage_to_its_adjacent_page_copies`, with both archives of store version 3. Without the fix it fails
+because the runs are never rewritten.

@@ -45,9 +45,9 @@ intact. When two truncated members pair, the controller records `writes_possibly
 **Cost.** At most 50 more durable writes of one block per second and store, so a lone write takes two instead of one. No
 acknowledgement waits for them. A power loss of both members under load can raise the finding although nothing is lost.
 
-**Open.** If a server stops before the seal, and damage then restores every block of the last batch to its earlier content, the
+**Left open, until the intent records below.** If a server stops before the seal, and damage then restores every block of the last batch to its earlier content, the
 disk equals one that never received that batch. No recovery can tell them apart, so a vouch reverts the write. The partner's
-return reports it. Only a second write before each acknowledgement would close those 20 ms. The case `zero_batch` is an
+return reports it. Only a second write before each acknowledgement would close those 20 ms. The case `zero_batch` was an
 expected failure. An end marker behind each batch would expose zeros or garbage without a second write. It was not built: the next
 batch overwrites the marker, so batches could no longer be written concurrently.
 
@@ -56,7 +56,7 @@ its registration, which changed what `CandidateThatBecomesSlowDuringItsPrepareIs
 
 The seal's writes draw from the simulator's one random generator, which moved two misses into the seeds of their tests.
 
-| test | without the seal | with it | the test now |
+| test | without the seal | with it | the test then |
 | --- | --- | --- | --- |
 | `LoneWritesKeepSmallStoreSmall`, goal 1.55 | 1.53 to 1.59; 8 of 12 orders miss | 1.53 to 1.60; 9 of 12 | An expected failure below 1.6 |
 | `VolumesSaturateDiskBandwidth`, p99 of 24 seeds | 12 to 39 ms, median 21 | 11 to 48 ms, median 19, with the [tail reserve](full-buddy-restart.md) | Its known miss may be 5 times the goal, not 3 |
@@ -66,3 +66,31 @@ limit in all 12.
 
 **Tests.** `ErasedEndOfSealedLogMarksItsCopy`, `DamagedDataInSealedBatchIsNotTornWrite`, `SealedWriteThatIsCorruptOnBothMembersFailsItsReads`,
 `WriteThatBothMembersDropIsReported`, and the case `zero_log_from_batch` on real processes.
+
+## Intent records
+
+**Fix.** The header of each batch with log entries is also written beside the superblocks, concurrently with the batch, and the acknowledgement waits for both.
+Recovery treats an intent record without its batch as a dropped batch, so only a forced vouch covers the copies that it names. The
+record confirms the earlier batches too, so a busy store writes no seal.
+
+**Built and rejected: acknowledging after the seal.** That makes every acknowledged loss provable, but doubles the disk latency of writes
+and prepares, which the stall bound's formula counts once each. The run was stopped after 578 simulated tests, of which 21 failed. Six only
+assumed unsealed writes. Both designs were then compared on the first 16 failures.
+
+| test | goal | after the seal | intent record |
+| --- | --- | --- | --- |
+| `HandoverStallTest`, 4 ms disks | 18 ms | 26 to 27 ms | Met |
+| `HopCountTest` | One disk latency | Two | Met |
+| `SlowDisksDoNotLimitWritesInFlight`, `PlannedStopOnABusyDiskStallsBriefly` | | Fail | As before |
+| `SharedDiskTest`, p99 | 5 ms | 5.9 to 8.2 ms | 5.8 ms, and up to 6.1 without concurrent seals, while fills and promises had records too |
+
+**Cost.** One more durable block write per batch with log entries. A lone write to an aged store takes 6.5 device blocks instead of 5.5. A crash that
+keeps a record but not its batch now marks that copy, so `vouch --force` and `writes_possibly_lost` are more frequent after a
+crash under load. Four tests that count device writes or bandwidth now allow for that block.
+`DiskThatIsLostBeforeItsReplacementLacksLaterWrites` relied on a frame in flight to reset a connection, and now resets it itself.
+
+**Open.** If both members stop within 20 ms of a write, and damage hits that batch on both, their disks equal those after a power loss
+that tore it twice. The volume continues and is reported. Waiting would need an operator after ordinary power losses, and only the
+rejected design tells the cases apart. `ErasedBatchTest.UnsealedWriteIsGivenUpOnlyByAForcedVouch` is an expected failure.
+
+**Tests.** The case `zero_batch`, and `ErasedUnsealedBatchMarksOnlyItsCopy`.

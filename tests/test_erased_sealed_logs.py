@@ -1,14 +1,12 @@
 """A write that both members have sealed is not given up without a forced vouch."""
 
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, get_store
-from test_store_damage import NEW_BLOCK, OLD_BLOCK, is_sealed, zero_log_from_batch
+from test_store_damage import (NEW_BLOCK, OLD_BLOCK, is_sealed, is_truncation_reported,
+                               zero_log_from_batch)
 from timed_export import TimedExport
 
 
-@known_bug("two truncated members continue although their seals prove a lost write",
-           is_intermittent=True)
 def test_write_erased_from_both_sealed_logs_is_not_reverted(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "1G")
     volume = cluster.create_volume("disk")
@@ -26,6 +24,13 @@ def test_write_erased_from_both_sealed_logs_is_not_reverted(create_cluster):
         zero_log_from_batch(store, NEW_BLOCK)
 
     cluster.start(*controllers, *members)
-    is_reverted = export.read_data(0, BLOCK_BYTES) == OLD_BLOCK
-    with check_known_bug():
-        assert not is_reverted
+    wait_until(lambda: is_truncation_reported(cluster), "status reports the truncated copies")
+    assert "--force" in cluster.run_failing("vouch")
+    assert export.read_data(0, BLOCK_BYTES) != OLD_BLOCK
+
+    def vouch_and_check():
+        cluster.run("vouch", "--force")
+        return cluster.get_volume("disk")["state"] == "healthy"
+
+    wait_until(vouch_and_check, "the volume serves")
+    assert cluster.read_volume("disk", BLOCK_BYTES) == OLD_BLOCK

@@ -1,6 +1,7 @@
 """Opens the data directories that releases have written. format_fixture.py creates them."""
 
 import json
+import struct
 import subprocess
 
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from format_fixture import SERVER_COUNT, generate_data
 from harness import MIB, REPOSITORY, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
+from test_damage import BLOCK_BYTES, get_store
+from test_store_damage import list_quarantined_stores, read_manifest_location, write_zeros
 
 ARCHIVES = sorted((REPOSITORY / "tests/fixtures").glob("*.tar.xz"))
 
@@ -44,8 +47,8 @@ def restore_control_plane(cluster):
     cluster.run("control", "restore", cluster.directory / "control.backup")
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
-def test_released_formats_open_with_their_data(create_cluster, archive):
+def start_archived_cluster(create_cluster, archive):
+    """Returns the healthy cluster and the content of the archive's volumes.json."""
     cluster = create_cluster("--servers", SERVER_COUNT, "--no-start")
     subprocess.run(["tar", "--extract", "--file", archive, "--directory", cluster.directory],
                    check=True)
@@ -55,7 +58,12 @@ def test_released_formats_open_with_their_data(create_cluster, archive):
     cluster.run("control", "confirm")
     cluster.up()
     cluster.wait_until_healthy()
+    return cluster, volumes
 
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_released_formats_open_with_their_data(create_cluster, archive):
+    cluster, volumes = start_archived_cluster(create_cluster, archive)
     assert {volume["name"] for volume in cluster.run_json("volume", "list")} == set(volumes)
     for name, expected in volumes.items():
         volume = cluster.get_volume(name)
@@ -74,6 +82,51 @@ def test_released_formats_open_with_their_data(create_cluster, archive):
     for name in volumes:
         cluster.write_volume(name, SECTOR)
         assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+
+
+def read_run_seeds(store):
+    """Returns the checksum seeds, which identify the sorted runs, from a one-page manifest."""
+    content = store.read_bytes()
+    # A block pointer and the envelope precede the array of table pages. The runs follow it.
+    offset = read_manifest_location(store) * BLOCK_BYTES + 16 + 24
+    offset += 8 + 16 * struct.unpack_from("<Q", content, offset)[0]
+    run_count = struct.unpack_from("<Q", content, offset)[0]
+    return {struct.unpack_from("<Q", content, offset + 8 + 96 * index + 24)[0]
+            for index in range(run_count)}
+
+
+def find_adjacent_copies(store):
+    """Returns each pair of equal adjacent blocks other than zeros and log headers, by offset."""
+    content = store.read_bytes()
+    blocks = [content[start:start + BLOCK_BYTES] for start in range(0, len(content), BLOCK_BYTES)]
+    return {index * BLOCK_BYTES: 2 * block for index, block in enumerate(blocks[:-1])
+            if block == blocks[index + 1] and block != bytes(BLOCK_BYTES) and b"BDLG" not in block}
+
+
+@pytest.mark.parametrize("archive_name", ["store-version-3", "store-version-3-tombstone-runs"])
+def test_upgraded_store_survives_damage_to_its_adjacent_page_copies(create_cluster, archive_name,
+                                                                    tmp_path):
+    archive = REPOSITORY / f"tests/fixtures/{archive_name}.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive, "--directory", tmp_path], check=True)
+    cluster, volumes = start_archived_cluster(create_cluster, archive)
+    servers = list(cluster.get_processes("server"))
+    originals = {get_store(cluster, server): tmp_path / "data" / server / "loop-0.store"
+                 for server in servers}
+    wait_until(lambda: all(read_run_seeds(store).isdisjoint(read_run_seeds(original))
+                           for store, original in originals.items()), "every run is rewritten")
+    cluster.kill(*servers)
+    damaged_page_count = 0
+    for store, original in originals.items():
+        content = store.read_bytes()
+        for offset, pair in find_adjacent_copies(original).items():
+            if content.startswith(pair, offset):
+                write_zeros(store, offset, len(pair))
+                damaged_page_count += 1
+    assert damaged_page_count > 0
+
+    cluster.start(*servers)
+    check_content(cluster, volumes)
+    assert not any(list_quarantined_stores(store) for store in originals)
 
 
 @known_bug("a store from before 0.3.0 records neither its capacity nor its reservations")

@@ -9,7 +9,6 @@ import nbd
 import pytest
 
 from harness import MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 from read_errors import UnreliableFile
 from test_damage import BLOCK_BYTES, corrupt_block, get_store
@@ -98,12 +97,7 @@ def damage_last_write(cluster, damage_store):
         yield handle, survivor, partner
 
 
-@pytest.mark.parametrize("damage_store", [
-    corrupt_block,
-    zero_header,
-    pytest.param(zero_batch, marks=known_bug("a batch that is lost before its seal leaves no trace",
-                                             is_intermittent=True)),
-])
+@pytest.mark.parametrize("damage_store", [corrupt_block, zero_header, zero_batch])
 def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster, damage_store):
     """A heartbeat or a confirming batch before the pause would expose the damage too."""
     cluster = create_cluster("--servers", 3)
@@ -118,8 +112,7 @@ def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster, damage_st
         cluster.start(partner)
         while not handle.aio_command_completed(cookie):
             handle.poll(-1)
-    with check_known_bug():
-        assert buffer.to_bytearray() == NEW_BLOCK
+    assert buffer.to_bytearray() == NEW_BLOCK
 
 
 def zero_log_from_block(path, block):
@@ -141,6 +134,11 @@ def is_sealed(path, block):
     return batch_number < sealed_end
 
 
+def is_truncation_reported(cluster):
+    findings = cluster.get_status()["findings"]
+    return any(finding["code"] == "truncated_copies_wait" for finding in findings)
+
+
 @pytest.mark.parametrize("damage_store", [zero_log_from_block, zero_log_from_batch])
 def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster, damage_store):
     cluster = create_cluster("--servers", 3)
@@ -158,11 +156,7 @@ def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster, d
         damage_store(store, NEW_BLOCK)
         cluster.start(*controllers, survivor)
 
-        def is_wait_reported():
-            findings = cluster.get_status()["findings"]
-            return any(finding["code"] == "truncated_copies_wait" for finding in findings)
-
-        wait_until(is_wait_reported, "status reports the truncated copy")
+        wait_until(lambda: is_truncation_reported(cluster), "status reports the truncated copy")
         assert "--force" in cluster.run_failing("vouch")
         cluster.run_failing("server-admin", "remove", partner)
         cluster.run("server-admin", "remove", partner, "--force")

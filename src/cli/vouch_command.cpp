@@ -46,7 +46,7 @@ class VouchCommand : public AdminCommand {
     RETURN_IF_ERROR(result);
     if (!is_dry_run_ && !is_forced_ && count_truncated_copies() > 0) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "the vouch is recorded, but {} volume(s) still wait for the absent partner "
+                        "the vouch is recorded, but {} volume(s) still wait for an intact partner "
                         "of a truncated copy; --dry-run lists the servers. {}",
                         count_truncated_copies(), kTruncationRisk);
     }

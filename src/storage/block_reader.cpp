@@ -86,6 +86,11 @@ std::vector<AllocationRun> build_allocation(const Records& records, const Lookup
   return allocation;
 }
 
+// Then no copy lies between the run's first two pages.
+bool has_consecutive_pages(const SortedRun& run) {
+  return run.get_page_count() > 1 && run.get_page(1).location == run.get_page(0).location + 1;
+}
+
 }  // namespace
 
 uint64_t BlockReader::begin_query() {
@@ -107,7 +112,8 @@ Task<> BlockReader::wait_for_running_queries() {
   if (earlier_query_count_ > 0) co_await earlier_queries_finished_.wait();
 }
 
-Task<> BlockReader::load_directories(const CopyTable& copies) {
+Task<bool> BlockReader::load_directories(const CopyTable& copies) {
+  bool is_any_marked = false;
   for (const VolumeId volume : copies.list_volumes()) {
     for (size_t index = 0;; ++index) {
       const Copy* copy = copies.find_copy(volume);
@@ -116,9 +122,17 @@ Task<> BlockReader::load_directories(const CopyTable& copies) {
       const Shard shard = (*copy->shards)[index];
       for (const auto& run : shard.runs)
         co_await run->load_directory(cache_, IoPriority::kBackground);
+      // No run of a shard is older than its base.
+      if (!shard.runs.empty() && !has_consecutive_pages(*shard.runs[0])) {
+        SortedRun& base = *shard.runs[0];
+        const bool is_adjacent = co_await cache_.has_adjacent_copy(base.get_page_reference(0));
+        if (is_adjacent) base.mark_adjacent_copies();
+        is_any_marked |= is_adjacent;
+      }
       end_query(generation);
     }
   }
+  co_return is_any_marked;
 }
 
 Task<Buffer> BlockReader::read_entries(std::span<BlockEntry> entries, bool* has_unreadable_blocks) {

@@ -18,8 +18,9 @@ class BlockReader {
   Task<ScanResult> scan_blocks(const Copy& copy, ScanRequest request);
   Task<std::vector<AllocationRun>> get_allocation(const Copy& copy, uint64_t first_block,
                                                   uint64_t block_count, Sequence as_of);
-  // Reads the directories of all runs, so that later queries need not.
-  Task<> load_directories(const CopyTable& copies);
+  // Reads the directories of all runs, so that later queries need not. Returns whether it has
+  // marked the base of some shard with SortedRun::mark_adjacent_copies.
+  Task<bool> load_directories(const CopyTable& copies);
 
   // Returns when the queries that are running now have finished, so that the segments which only
   // their views refer to can be reused. One caller at a time.

@@ -80,6 +80,10 @@ Change make_change(OperationCode code, VolumeId volume, uint64_t first, uint64_t
   return {{.code = code, .volume = volume, .arguments = {first, second, third}}};
 }
 
+Change describe_truncation(VolumeId volume, Truncation truncation) {
+  return make_change(OperationCode::kSetTruncated, volume, static_cast<uint64_t>(truncation));
+}
+
 void describe_entry(VolumeId volume, LogEntry entry, Changes& changes) {
   switch (entry.kind) {
     case EntryKind::kAttach:
@@ -246,7 +250,9 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       state.record += get_text(operation);
       return true;
     case kSetTruncated:
-      state.is_truncated = first != 0;
+      state.is_truncated = Truncation{first} != Truncation::kNone;
+      if (Truncation{first} != Truncation::kPossibleLoss)
+        state.has_proven_loss = state.is_truncated;
       return true;
     case kRelease:
       release_copy(copy, Epoch{first});
@@ -382,7 +388,10 @@ void CopyTable::freeze_state(Manifest& manifest) {
                                   to_integer(state.proposed_candidate)));
     if (!state.exists) continue;
     describe_copy_record(volume, state.record, changes);
-    if (state.is_truncated) changes.push_back(make_change(kSetTruncated, volume, 1));
+    if (state.is_truncated) {
+      changes.push_back(describe_truncation(
+          volume, state.has_proven_loss ? Truncation::kProvenLoss : Truncation::kPossibleLoss));
+    }
     if (!state.snapshots.empty()) describe_snapshots(volume, state.snapshots, changes);
     describe_fill(volume, state.fill_fence, state.fill_progress, changes);
     describe_tail(volume, state.watermark, state.attachment, state.tail, changes);

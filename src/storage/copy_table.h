@@ -40,6 +40,7 @@ using Changes = boost::container::small_vector<Change, 2>;
 Change make_change(OperationCode code, VolumeId volume, uint64_t first = 0, uint64_t second = 0,
                    uint64_t third = 0);
 Change describe_extent(VolumeId volume, Extent extent);
+Change describe_truncation(VolumeId volume, Truncation truncation);
 
 void describe_entry(VolumeId volume, LogEntry entry, Changes& changes);
 // These append the changes that replace the named part of the state.

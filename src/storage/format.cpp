@@ -160,7 +160,7 @@ Result<Superblock> decode_superblock(ByteSpan block) {
   Superblock superblock;
   std::memcpy(static_cast<void*>(&superblock), payload->data(),
               std::min(payload->size(), sizeof(superblock)));
-  if (payload->size() < offsetof(Superblock, has_truncated_copies) ||
+  if (payload->size() < offsetof(Superblock, truncation) ||
       !std::has_single_bit(superblock.segment_blocks) ||
       superblock.segment_blocks < kMinSegmentBlocks ||
       superblock.segment_blocks > kMaxSegmentBlocks) {

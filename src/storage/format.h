@@ -19,7 +19,7 @@ inline constexpr uint32_t kFormatVersion = 4;
 // Earlier versions lack some operations. Before version 3, the index is a radix tree per copy.
 inline constexpr uint32_t kMinFormatVersion = 1;
 
-// A block's index in the file. Segment 0 holds only the superblocks.
+// A block's index in the file. Segment 0 holds only the fixed locations below.
 using Location = uint64_t;
 using SegmentIndex = uint32_t;
 
@@ -28,6 +28,9 @@ inline constexpr Location kMaxLocation = (Location{1} << 40) - 1;
 inline constexpr Location kProbeLocation = 4;
 // Holds the LogSeal.
 inline constexpr Location kSealLocation = 12;
+// Used in turn for intent records: copies of a batch's header block that are written concurrently
+// with the batch. No acknowledgement precedes them, so they reveal the loss of an unsealed batch.
+inline constexpr std::array<Location, 4> kIntentLocations = {5, 13, 7, 15};
 // In place of a data block's location: its content is lost.
 inline constexpr Location kDamagedLocation = 1;
 inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
@@ -156,7 +159,13 @@ enum class OperationCode : uint16_t {
   kSetAttachReservation,
   kAppendClientRecords,  // text_bytes bytes of the same attachment's client_records
   kAppendDamaged,        // sequence, first_block, block_count
-  kSetTruncated,         // is_truncated
+  kSetTruncated,         // Truncation. Only kNone lowers the copy's value.
+};
+
+enum class Truncation : uint64_t {
+  kNone = 0,
+  kPossibleLoss,  // CopyState::is_truncated
+  kProvenLoss,    // Also CopyState::has_proven_loss
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.
@@ -206,8 +215,8 @@ struct Superblock {
   uint64_t session_first_batch = 0;
   LogCursor log_start;
   BlockPointer manifest;
-  // If not 0, the session's first group sets CopyState::is_truncated. Absent before version 4.
-  uint64_t has_truncated_copies = 0;
+  // What the session's first group sets for its truncated copies. Absent before version 4.
+  Truncation truncation = Truncation::kNone;
   // The latest sessions that have added batches, the latest first. Earlier programs omit them.
   std::array<SessionStart, 16> earlier_sessions{};
 

@@ -101,7 +101,7 @@ class Geometry {
   // have more of it as it fills its capacity. The checkpoint reserve comes out of that share.
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
     const double fill = static_cast<double>(live_blocks) / capacity_blocks_;
-    const auto share_blocks = static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
+    const auto share_blocks = static_cast<uint64_t>(live_blocks * std::max(0.3, 0.9 * fill));
     return get_floor_blocks() + burst_blocks_ +
            subtract_saturating(share_blocks, get_checkpoint_reserve_blocks());
   }

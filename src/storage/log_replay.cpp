@@ -1,5 +1,6 @@
 #include "storage/log_replay.h"
 
+#include <map>
 #include <set>
 
 namespace buddy::storage {
@@ -12,7 +13,7 @@ class LogReplay {
         superblock_(engine.superblock),
         confirmed_batch_end_(superblock_.session_first_batch) {
     log_.end = superblock_.log_start;
-    lacks_truncation_group_ = superblock_.has_truncated_copies != 0 &&
+    lacks_truncation_group_ = superblock_.truncation != Truncation::kNone &&
                               log_.end.batch_number <= superblock_.session_first_batch;
     log_.segments.push_back(engine.geometry.get_segment(log_.end.location));
   }
@@ -35,7 +36,7 @@ class LogReplay {
   bool has_header_above(const Buffer& blocks, uint64_t BatchHeader::Fields::*field,
                         uint64_t batch_number) const;
   bool is_torn(const Batch& batch, bool is_unreadable_torn = false) const;
-  Task<uint64_t> read_sealed_batch_end();
+  Task<> read_seal_and_intents();
   Task<> check_readable(Location first, uint64_t block_count, bool is_batch_confirmed);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
@@ -45,6 +46,10 @@ class LogReplay {
   const Superblock& superblock_;
   ReplayedLog log_;  // Ends after the applied batches.
   uint64_t confirmed_batch_end_;
+  // The seal or an intent record confirms the batches below this number.
+  uint64_t sealed_batch_end_ = 0;
+  // The operations in the last session's intent records, by batch number.
+  std::map<uint64_t, std::vector<Operation>> intents_;
   std::deque<Batch> unapplied_batches_;
   std::set<Location> unreadable_locations_;
   // The unapplied parts of the two streams, and the session that wrote them.
@@ -132,17 +137,23 @@ Task<> LogReplay::check_readable(Location first, uint64_t block_count, bool is_b
           first * kBlockBytes, block_count * kBlockBytes));
 }
 
-// Returns 0 unless the last session has left a valid seal.
-Task<uint64_t> LogReplay::read_sealed_batch_end() {
-  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  co_await engine_.device.read(kSealLocation, block);
-  const std::optional<LogSeal> seal = decode_log_seal(block.span(), superblock_.log_secret);
-  if (!seal || seal->session != superblock_.session) co_return 0;
-  co_return seal->durable_batch_end;
+// Ignores the records that are invalid or from an earlier session.
+Task<> LogReplay::read_seal_and_intents() {
+  const Buffer blocks = Buffer::allocate_aligned(kMinSegmentBlocks * kBlockBytes);
+  co_await engine_.device.read(0, blocks);
+  const std::optional<LogSeal> seal =
+      decode_log_seal(get_block(blocks, kSealLocation).span(), superblock_.log_secret);
+  if (seal && seal->session == superblock_.session) sealed_batch_end_ = seal->durable_batch_end;
+  for (const Location location : kIntentLocations) {
+    std::optional<BatchHeader> header = decode_header(get_block(blocks, location).span());
+    if (!header || header->fields.session != superblock_.session) continue;
+    sealed_batch_end_ = std::max(sealed_batch_end_, header->fields.durable_batch_end);
+    intents_[header->fields.batch_number] = std::move(header->operations);
+  }
 }
 
 Task<ReplayedLog> LogReplay::replay_batches() {
-  const uint64_t sealed_batch_end = co_await read_sealed_batch_end();
+  co_await read_seal_and_intents();
   Location location = log_.end.location;
   Buffer blocks;  // From `location` to the end of its segment.
   for (uint64_t batch_number = log_.end.batch_number;; ++batch_number) {
@@ -155,7 +166,7 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
     if (!batch) {
       // Without the batch's header, only the rest of its segment can be searched for later ones.
-      const bool is_sealed = batch_number < sealed_batch_end;
+      const bool is_sealed = batch_number < sealed_batch_end_;
       has_header_gap_ =
           is_sealed || has_header_above(blocks, &BatchHeader::Fields::batch_number, batch_number);
       const bool is_batch_confirmed =
@@ -184,10 +195,16 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     }
   }
   while (!unapplied_batches_.empty() &&
-         (log_.end.batch_number < sealed_batch_end || !is_torn(unapplied_batches_.front()))) {
+         (log_.end.batch_number < sealed_batch_end_ || !is_torn(unapplied_batches_.front()))) {
     co_await apply_oldest_batch();
   }
   log_.truncated_volumes = list_truncated_volumes();
+  if (!log_.truncated_volumes.empty()) {
+    const bool is_proven =
+        log_.end.batch_number < sealed_batch_end_ ||
+        (lacks_truncation_group_ && superblock_.truncation == Truncation::kProvenLoss);
+    log_.truncation = is_proven ? Truncation::kProvenLoss : Truncation::kPossibleLoss;
+  }
   co_return std::move(log_);
 }
 
@@ -197,6 +214,12 @@ std::vector<VolumeId> LogReplay::list_truncated_volumes() const {
   std::vector<Operation> dropped = operations_;
   for (const Batch& batch : unapplied_batches_)
     std::ranges::copy(batch.header.operations, std::back_inserter(dropped));
+  uint64_t missing_batch_number = log_.end.batch_number + unapplied_batches_.size();
+  for (const auto& [batch_number, operations] : intents_) {
+    if (batch_number < missing_batch_number) continue;
+    if (batch_number > missing_batch_number++) return volumes;
+    std::ranges::copy(operations, std::back_inserter(dropped));
+  }
   // Only complete mutations are reported as durable, and watermarks never are.
   while (!dropped.empty() && dropped.back().commit != Commit::kMutation) dropped.pop_back();
   std::set<VolumeId> changed_volumes;

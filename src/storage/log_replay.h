@@ -12,15 +12,16 @@ struct ReplayedLog {
   Buffer last_header;
   // The existing copies for which CopyState::is_truncated must be set.
   std::vector<VolumeId> truncated_volumes;
+  Truncation truncation = Truncation::kNone;  // Of those copies.
 };
 
 // Applies every complete group from the superblock's log_start on. Tail entries get no data.
 //
-// A batch is confirmed if a later batch, the seal or the superblock says that it was durable. An
+// A batch is confirmed if a later header, the seal or the superblock says that it was durable. An
 // unconfirmed batch that fails a checksum may be a torn write, and ends the log. A confirmed one is
 // damaged: its data blocks are applied all the same, and reads report them. Losing every copy of
-// its header fails the store, or truncates every copy if only the seal confirms it. Unreadable
-// blocks that may hide a further batch fail the store with kIoError.
+// its header fails the store, or truncates every copy if only the seal or an intent record confirms
+// it. Unreadable blocks that may hide a further batch fail the store with kIoError.
 Task<ReplayedLog> replay_log(Engine& engine);
 
 }  // namespace buddy::storage

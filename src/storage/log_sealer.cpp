@@ -14,6 +14,15 @@ LogSealer::LogSealer(Runtime& runtime, Device& device, const Superblock& superbl
       seal_{.session = superblock.session},
       timer_(runtime.create_timer([this] { tasks_.adopt(write_seal()); })) {}
 
+Task<> LogSealer::write_intent(Buffer header) {
+  if (timer_->is_started()) {
+    timer_->stop();
+    is_scheduled_ = false;
+  }
+  const Location location = kIntentLocations[intent_count_++ % kIntentLocations.size()];
+  co_await device_.write_if_space(location, header.span());
+}
+
 void LogSealer::schedule_seal(uint64_t durable_batch_end) {
   seal_.durable_batch_end = durable_batch_end;
   if (!std::exchange(is_scheduled_, true)) timer_->start(kSealDelay);

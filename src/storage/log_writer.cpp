@@ -8,7 +8,7 @@ namespace {
 
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
-constexpr size_t kMaxWrites = 4;
+constexpr size_t kMaxWrites = kIntentLocations.size();
 // A header, a data block and a trailer. A batch without data is padded to this size, so that its
 // header and its trailer are not adjacent.
 constexpr uint64_t kMinBatchSpaceBlocks = 3;
@@ -27,6 +27,14 @@ bool needs_seal(const BatchHeader& header) {
          std::ranges::any_of(header.operations, [](const Operation& operation) {
            return operation.commit == Commit::kMutation && operation.volume != VolumeId{};
          });
+}
+
+// Only log entries are acknowledged to clients. The results of fills and promises reach the
+// controller together with the store's position, which reveals their loss.
+bool appends_entry(OperationCode code) {
+  using enum OperationCode;
+  return code == kAppendWrite || code == kAppendZero || code == kAppendAttach ||
+         code == kAppendSnapshot || code == kAppendDamaged;
 }
 
 }  // namespace
@@ -83,10 +91,14 @@ BlockPointers LogWriter::append_operation(const Operation& operation, const Buff
   const uint64_t block_count = operation.get_data_block_count();
   CHECK_EQ(data.size(), block_count * kBlockBytes);
   get_open_batch(sizeof(Operation), 0).header.operations.push_back(operation);
+  const bool needs_intent = group_has_entry_ || appends_entry(operation.code);
+  group_has_entry_ = needs_intent && operation.commit == Commit::kNone;
+  batches_.back().needs_intent |= needs_intent;
 
   BlockPointers pointers;
   while (pointers.size() < block_count) {
     Batch& batch = get_open_batch(0, 1);
+    batch.needs_intent |= needs_intent;
     const uint64_t count = std::min(block_count - pointers.size(), get_free_blocks(batch));
     const ByteSpan bytes =
         batch.data.emplace_back(data.slice(pointers.size() * kBlockBytes, count * kBlockBytes))
@@ -161,8 +173,10 @@ Task<> LogWriter::write_batch(Batch& batch) {
   std::vector<Buffer> buffers(1, header);
   buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
   buffers.insert(buffers.end(), count_trailer_blocks(batch.header), header);
-  co_await device_.write(batch.location, std::move(buffers),
-                         /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
+  Task<> write = device_.write(batch.location, std::move(buffers),
+                               /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
+  if (batch.needs_intent) co_await sealer_->write_intent(header);
+  co_await write;
 
   batch.is_durable = true;
   if (batch.starts_maintenance) pool_.start_maintenance();

@@ -12,7 +12,8 @@ namespace buddy::storage {
 using BlockPointers = boost::container::small_vector<BlockPointer, 4>;
 
 // Appends operations and their data to the log with group commit. Each batch is one durable write
-// inside one segment, and counts as durable only when all earlier batches are.
+// inside one segment, and counts as durable only when its intent record and all earlier batches
+// are.
 class LogWriter {
  public:
   // `on_durable` reports that batches have become durable.
@@ -62,6 +63,7 @@ class LogWriter {
     BatchHeader header;
     std::vector<Buffer> data;
     StorePosition position = 0;
+    bool needs_intent = false;
     bool starts_maintenance = false;
     bool is_durable = false;
   };
@@ -90,6 +92,8 @@ class LogWriter {
   std::deque<Batch> batches_;
   size_t submitted_count_ = 0;
   bool has_open_batch_ = false;
+  // Whether the incomplete group has appended a log entry.
+  bool group_has_entry_ = false;
   uint64_t durable_batch_end_ = 0;
   StorePosition durable_position_ = 0;
   StorePosition confirmed_position_ = 0;

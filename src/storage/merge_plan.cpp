@@ -93,6 +93,8 @@ std::vector<DueMerge> find_due_merges(const Shard& shard, Delta::Size changes, b
   add_if_due({.run_count = shard.runs.size(),
               .urgency = get_removal_urgency(shard, changes),
               .is_for_removal = true});
+  if (!shard.runs.empty() && shard.runs[0]->has_adjacent_copies())
+    merges.push_back({.run_count = shard.runs.size(), .urgency = 1});
 
   uint64_t later_count = changes.record_count;
   for (size_t run_count = 1; run_count < shard.runs.size(); ++run_count) {

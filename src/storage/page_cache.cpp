@@ -69,6 +69,12 @@ Task<std::vector<Buffer>> PageCache::read_pages(std::vector<PageReference> refer
   co_return pages;
 }
 
+Task<bool> PageCache::has_adjacent_copy(PageReference reference) {
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  co_await device_.read(reference.location + 1, block, IoPriority::kBackground);
+  co_return reference.is_valid_page(block.span());
+}
+
 Task<> PageCache::repair_page(PageReference reference, Buffer block, IoPriority priority) {
   const uint64_t offset_bytes = reference.location * kBlockBytes;
   // Before version 4, the second copy directly followed the first. Only the checksum tells which

@@ -38,6 +38,8 @@ class PageCache {
   // These do not change the cache. read_pages reads adjacent pages with one operation.
   Task<Buffer> read_page(PageReference reference, IoPriority priority);
   Task<std::vector<Buffer>> read_pages(std::vector<PageReference> references, IoPriority priority);
+  // Whether the page's second copy directly follows it, as before format version 4.
+  Task<bool> has_adjacent_copy(PageReference reference);
 
   // Caches a new page only if that evicts nothing, so that merges do not displace what reads use.
   void offer_page(Location location, Buffer page);

@@ -107,7 +107,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   engine.run_output.next_checksum_seed =
       compute_checksum(encode_struct(superblock.session), superblock.log_secret);
   superblock.session_first_batch = log.end.batch_number;
-  superblock.has_truncated_copies = log.truncated_volumes.empty() ? 0 : 1;
+  superblock.truncation = log.truncation;
   const bool needs_migration = !manifest.tree_roots.empty() || !manifest.dropped_subtrees.empty();
   if (!needs_migration) co_await engine.write_superblocks();
 
@@ -128,7 +128,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   engine.device.enable_read_retries();
   Changes changes;
   for (const VolumeId volume : log.truncated_volumes)
-    changes.push_back(make_change(OperationCode::kSetTruncated, volume, 1));
+    changes.push_back(describe_truncation(volume, log.truncation));
   if (!changes.empty()) engine.commit_changes(changes, Commit::kBackground);
   if (!log.last_header.empty()) engine.confirm_log();
 }

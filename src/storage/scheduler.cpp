@@ -189,7 +189,10 @@ Task<> Scheduler::run_checkpoints() {
     policy.budget_share = budget_share_ =
         std::clamp(1.0 * get_remaining_log_blocks() / engine_.geometry.get_max_checkpoint_blocks(),
                    1 - kFinalWriteShare, 1.0);
-    has_deferred_merges_ = co_await write_checkpoint(engine_, policy);
+    // request_merges may be called after this checkpoint has planned its merges.
+    has_deferred_merges_ = false;
+    const bool is_any_deferred = co_await write_checkpoint(engine_, policy);
+    has_deferred_merges_ |= is_any_deferred;
     update_after_checkpoint();
     ++checkpoint_count_;
     engine_.log.schedule_submission();
@@ -311,7 +314,10 @@ bool Scheduler::can_use_reserve(uint64_t data_bytes) const {
 }
 
 void Scheduler::set_eager_merges(bool is_enabled) {
-  if (std::exchange(are_merges_eager_, is_enabled) || !is_enabled) return;
+  if (!std::exchange(are_merges_eager_, is_enabled) && is_enabled) request_merges();
+}
+
+void Scheduler::request_merges() {
   has_deferred_merges_ = true;
   record_activity();
 }

@@ -16,6 +16,8 @@ class Scheduler {
   void record_activity();
   void record_read(uint64_t block_count);
   void start_checkpoint_if_needed();
+  // Schedules checkpoints until no merge is due.
+  void request_merges();
 
   // A refusal may start provisioning.
   bool admit_write(uint64_t data_bytes);

@@ -45,6 +45,7 @@ class SegmentTable {
   size_t get_page_count() const { return divide_rounding_up(segments_.size(), kPageSlots); }
   // Whether the page has changed since encode_page or load_page.
   bool is_page_dirty(size_t page_index) const { return dirty_pages_[page_index]; }
+  void mark_pages_dirty() { dirty_pages_.assign(dirty_pages_.size(), true); }
   Buffer encode_page(size_t page_index);
   void load_page(size_t page_index, const Buffer& page);
 

@@ -34,6 +34,11 @@ class SortedRun {
     return summary_.directory_word_count > summary_.page_count * kDirectoryWordsPerPage;
   }
 
+  // Whether the two copies of each page have been found to be adjacent, so that one damaged range
+  // can destroy both. Not stored.
+  bool has_adjacent_copies() const { return has_adjacent_copies_; }
+  void mark_adjacent_copies() { has_adjacent_copies_ = true; }
+
   bool is_loaded() const { return !directory_.empty(); }
   Task<> load_directory(PageCache& cache, IoPriority priority);
 
@@ -54,6 +59,7 @@ class SortedRun {
   std::vector<BlockPointer> directory_pages_;
   std::vector<uint32_t> directory_;
   bool is_loading_ = false;
+  bool has_adjacent_copies_ = false;
   Condition loaded_;
 };
 

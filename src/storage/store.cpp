@@ -110,7 +110,7 @@ class LogStructuredStore final : public Store {
   void clear_truncation(VolumeId volume) override {
     const CopyState* copy = find_copy(volume);
     if (copy != nullptr && copy->is_truncated)
-      commit_change(make_change(OperationCode::kSetTruncated, volume, 0));
+      commit_change(describe_truncation(volume, Truncation::kNone));
   }
 
   void write_extents(VolumeId volume, Epoch fill_number, std::vector<Extent> extents,
@@ -185,7 +185,11 @@ class LogStructuredStore final : public Store {
     scheduler_ = std::make_unique<Scheduler>(runtime_, *engine_, [this] { record_progress(); });
     queue_callback([this] { std::exchange(on_opened_, nullptr)({}); });
     record_progress();
-    co_await engine_->reader.load_directories(engine_->copies);
+    const bool has_adjacent_copies = co_await engine_->reader.load_directories(engine_->copies);
+    if (has_adjacent_copies) {
+      engine_->table.mark_pages_dirty();
+      scheduler_->request_merges();
+    }
   }
 
   const Copy& get_existing_copy(VolumeId volume) const {

@@ -66,6 +66,20 @@ class StoreDamageTest : public StoreTestBase {
     }
   }
 
+  void expect_mark_after_interrupted_opening(bool CopyState::*mark) {
+    const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+    get_disk().set_conditions({.minimum_latency = 1ms, .maximum_latency = 1ms});
+    for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
+      store.reset();
+      get_disk().restore_snapshot(snapshot);
+      start_opening();
+      world.run_for(delay);
+      lose_power();
+      ASSERT_TRUE(open_store());
+      EXPECT_TRUE(store->find_copy(kVolume)->*mark) << delay.count();
+    }
+  }
+
   void expect_damaged_block(uint64_t block, Sequence version) {
     const ReadResult result = read_blocks(kVolume, 0, 3);
     ASSERT_EQ(result.damaged_blocks.size(), 1U);
@@ -105,17 +119,12 @@ TEST_F(StoreDamageTest, DroppedBatchMarksItsCopyUntilCleared) {
 
 TEST_F(StoreDamageTest, TruncationSurvivesPowerLossDuringOpening) {
   corrupt_data_block(2, 3);
-  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
-  get_disk().set_conditions({.minimum_latency = 1ms, .maximum_latency = 1ms});
-  for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
-    store.reset();
-    get_disk().restore_snapshot(snapshot);
-    start_opening();
-    world.run_for(delay);
-    lose_power();
-    ASSERT_TRUE(open_store());
-    EXPECT_TRUE(store->find_copy(kVolume)->is_truncated) << delay.count();
-  }
+  expect_mark_after_interrupted_opening(&CopyState::is_truncated);
+}
+
+TEST_F(StoreDamageTest, ProvenLossSurvivesPowerLossDuringOpening) {
+  zero_locations(find_batch(1), 6);
+  expect_mark_after_interrupted_opening(&CopyState::has_proven_loss);
 }
 
 TEST_F(StoreDamageTest, LostHeaderBeforeIntactBatchMarksEveryCopy) {
@@ -177,7 +186,54 @@ TEST_F(StoreDamageTest, ErasedEndOfSealedLogMarksItsCopy) {
     zero_locations(find_data(5, sequence) - 1, 16);
     restart_after_power_loss();
     EXPECT_TRUE(store->find_copy(kVolume)->is_truncated) << idle_time.count();
+    EXPECT_TRUE(store->find_copy(kVolume)->has_proven_loss) << idle_time.count();
   }
+}
+
+TEST_F(StoreDamageTest, ErasedUnsealedBatchMarksOnlyItsCopy) {
+  constexpr VolumeId kIdleVolume{2};
+  store->record_promise(kIdleVolume, Epoch{1}, {});
+  wait_until_durable();
+  const Sequence sequence = write_blocks(kVolume, 5, 1);
+  wait_until_durable();
+  zero_locations(find_data(5, sequence) - 1, 3);
+  restart_after_power_loss();
+  EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
+  EXPECT_FALSE(store->find_copy(kVolume)->has_proven_loss);
+  EXPECT_FALSE(store->find_copy(kIdleVolume)->is_truncated);
+}
+
+// The intent record of the third write confirms the second.
+TEST_F(StoreDamageTest, ProvenLossLastsUntilCleared) {
+  zero_locations(find_batch(1), 6);
+  restart_after_power_loss();
+  EXPECT_TRUE(store->find_copy(kVolume)->has_proven_loss);
+  const Sequence sequence = write_blocks(kVolume, 5, 1);
+  wait_until_durable();
+  corrupt_data_block(5, sequence);
+  restart_after_power_loss();
+  run_checkpoint();
+  restart_after_power_loss();
+  EXPECT_TRUE(store->find_copy(kVolume)->has_proven_loss);
+  store->clear_truncation(kVolume);
+  restart_after_power_loss();
+  EXPECT_FALSE(store->find_copy(kVolume)->has_proven_loss);
+}
+
+TEST_F(StoreDamageTest, PowerLossProvesNoLoss) {
+  int truncation_count = 0;
+  for (int crash_count = 0; crash_count < 200; ++crash_count) {
+    for (uint64_t count = 1 + world.get_random().generate_below(8); count > 0; --count) {
+      write_blocks(kVolume, 0, 1 + world.get_random().generate_below(20));
+      world.run_for(world.get_random().generate_between(0us, 200us));
+    }
+    lose_power();
+    ASSERT_TRUE(open_store());
+    ASSERT_FALSE(store->find_copy(kVolume)->has_proven_loss);
+    truncation_count += store->find_copy(kVolume)->is_truncated ? 1 : 0;
+    store->clear_truncation(kVolume);
+  }
+  EXPECT_GT(truncation_count, 0);
 }
 
 TEST_F(StoreDamageTest, SealOfEarlierSessionConfirmsNoLaterBatch) {
@@ -234,6 +290,24 @@ TEST_F(StoreDamageTest, UnreadableTailIsReloadedUnlessThePromiseChanges) {
   world.run_for(2s);
   EXPECT_THAT(entry.damaged_blocks, testing::IsEmpty());
   EXPECT_TRUE(are_equal(entry.data.span(), make_data(1, 2, 4).span()));
+}
+
+TEST_F(StoreDamageTest, TailIsReloadedBeyondAPermanentReadError) {
+  store->append_entry(kVolume, make_write(4, 1, 1));
+  store->append_entry(kVolume, make_write(5, 2, 1));
+  wait_until_durable();
+  const uint64_t bad_offset_bytes = find_data(1, 4) * kBlockBytes;
+  get_file().add_bad_sector(bad_offset_bytes);
+  get_file().add_bad_sector(find_data(2, 5) * kBlockBytes);
+  restart_after_power_loss();
+  const std::deque<LogEntry>& tail = store->find_copy(kVolume)->tail;
+  ASSERT_THAT(tail.back().damaged_blocks, testing::ElementsAre(2));
+  get_file().clear_bad_sectors();
+  get_file().add_bad_sector(bad_offset_bytes);
+  store->reload_tail(kVolume);
+  world.run_for(2s);
+  EXPECT_THAT(tail.front().damaged_blocks, testing::ElementsAre(1));
+  EXPECT_THAT(tail.back().damaged_blocks, testing::IsEmpty());
 }
 
 TEST_F(StoreDamageTest, RepairDoesNotRevertNewerWrite) {

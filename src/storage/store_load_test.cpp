@@ -132,10 +132,10 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
       max_file_bytes = std::max(max_file_bytes, get_file().get_allocated_bytes());
   };
   measure_amplification(get_block_count(), write_alone);
-  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 5.6);
+  // Includes one block for the intent record.
+  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 6.9);
   const double size_ratio = max_file_bytes * 1.0 / (get_block_count() * kBlockBytes);
-  EXPECT_LT(size_ratio, 1.6);
-  check_known_failure(size_ratio < 1.55, "the file's peak size depends on the order of writes");
+  EXPECT_LT(size_ratio, 1.55);
 }
 
 TEST_F(StoreLoadTest, FileShrinksAgainAfterBurst) {

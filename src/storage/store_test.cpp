@@ -90,12 +90,13 @@ TEST_F(StoreTest, OldReleasesAreErasedAndStillFence) {
   EXPECT_GE(store->find_copy(VolumeId{101})->promise, Epoch{101});
 }
 
-TEST_F(StoreTest, CommitsSimultaneousWritesWithOneDeviceWrite) {
+TEST_F(StoreTest, CommitsSimultaneousWritesWithOneBatch) {
   wait_until_durable();
   const uint64_t operation_count = get_operation_count();
   for (uint64_t block = 0; block < 20; ++block) write_blocks(kVolume, block * 7, 1);
   wait_until_durable();
-  EXPECT_EQ(get_operation_count(), operation_count + 1);
+  // The batch and its intent record.
+  EXPECT_EQ(get_operation_count(), operation_count + 2);
 }
 
 TEST_F(StoreTest, LoneWritesNeedNoExtraBatchForWatermarks) {
@@ -108,8 +109,8 @@ TEST_F(StoreTest, LoneWritesNeedNoExtraBatchForWatermarks) {
     write_blocks(kVolume, block, 1);
     world.run_for(700ms);
   }
-  // Each write takes its batch and a seal.
-  EXPECT_EQ(get_operation_count(), operation_count + 20);
+  // Each write takes its batch, an intent record and a seal.
+  EXPECT_EQ(get_operation_count(), operation_count + 30);
   restart_after_power_loss();
   EXPECT_EQ(store->find_copy(kOtherVolume)->watermark, 1U);
 }

@@ -75,10 +75,10 @@ Task<> TailReloader::reload_tail(VolumeId volume) {
   const Buffer content = Buffer::allocate_aligned(kBlockBytes);
   for (const UnreadableBlock& unreadable : blocks) {
     co_await device_.read(unreadable.pointer.location, content, IoPriority::kBackground);
-    if (compute_block_checksum(content.span()) != unreadable.pointer.checksum) break;
     // The entry may have been applied, dropped or released meanwhile.
     Copy* current = copies_.find_copy(volume);
     if (current == nullptr || current->state.promise != promise) break;
+    if (compute_block_checksum(content.span()) != unreadable.pointer.checksum) continue;
     std::deque<LogEntry>& tail = current->state.tail;
     const auto entry = std::ranges::find(tail, unreadable.sequence, &LogEntry::sequence);
     if (entry == tail.end() || std::erase(entry->damaged_blocks, unreadable.block) == 0) break;

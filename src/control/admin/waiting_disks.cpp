@@ -11,7 +11,7 @@ const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& d
     const bool needs_partner =
         (volume.epoch < member.start_epoch && !partner.is_lost) || member.is_truncated(volume);
     const bool has_partner =
-        disks.is_running(partner) &&
+        disks.is_running(partner) && !member.may_share_loss(partner, volume) &&
         !(member.is_truncated(volume) && partner.find_damage(volume.id) != nullptr);
     if (needs_partner && disks.is_running(member) && !has_partner) return &member;
   }

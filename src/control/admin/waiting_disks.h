@@ -9,7 +9,7 @@
 namespace buddy {
 
 // The member that has restarted in the volume's epoch and whose partner is absent, or null.
-// Only a truncated copy waits for a lost or damaged partner.
+// Only a truncated copy waits for a lost, damaged or truncated partner.
 const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& disks,
                                 const Volume& volume);
 

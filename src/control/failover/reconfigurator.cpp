@@ -98,7 +98,7 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
       !verifier_.prepare_replacement(*volume, sender, request.watermark_limit())) {
     return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
   }
-  // Both recoveries may have dropped the same write, which was then either torn or damaged twice.
+  // Both recoveries may have dropped one unsealed write, which was either torn or damaged twice.
   if (volume->is_member(candidate.id) && sender.is_truncated(*volume) &&
       candidate.is_truncated(*volume)) {
     log_event(LogLevel::kWarning, "writes_possibly_lost", "volume={} volume_id={} servers={},{}",
@@ -209,6 +209,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   // The loss of the partner does not bring back what the sender's recovery has dropped.
   if (other.is_lost && report.pair.is_restarted && sender.is_truncated(volume))
     return tl::unexpected(kMaxWaitRetryDelay);
+  if (sender.may_share_loss(other, volume)) return tl::unexpected(kMaxWaitRetryDelay);
   const ReplacementFinder finder(context_, placement_, volume, sender, request, message);
   const bool may_replace = finder.is_replacement_allowed();
   const Disk* replacement = may_replace ? finder.find_replacement() : nullptr;

@@ -47,6 +47,8 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   entry.set_is_placeholder(disk.is_placeholder);
   for (const VolumeId volume : disk.truncated_volumes)
     entry.add_truncated_volumes(to_integer(volume));
+  for (const VolumeId volume : disk.proven_loss_volumes)
+    entry.add_proven_loss_volumes(to_integer(volume));
   entry.set_empty_start_term(disk.empty_start_term);
   entry.set_truncation_epoch(to_integer(disk.truncation_epoch));
   proto::ServerDescription& description = *entry.mutable_description();

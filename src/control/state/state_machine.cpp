@@ -454,6 +454,9 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   disk.truncated_volumes.clear();
   for (const uint64_t volume : entry.truncated_volumes())
     disk.truncated_volumes.insert(VolumeId{volume});
+  disk.proven_loss_volumes.clear();
+  for (const uint64_t volume : entry.proven_loss_volumes())
+    disk.proven_loss_volumes.insert(VolumeId{volume});
   disk.empty_start_term = std::max(disk.empty_start_term, entry.empty_start_term());
   disk.truncation_epoch = Epoch{entry.truncation_epoch()};
   disk.start_position = entry.start_position();

@@ -4,7 +4,9 @@
 
 #include "admin/snapshot_requests.h"
 #include "checkers/durability_checker.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/damage_fixture.h"
+#include "storage/format.h"
 
 namespace buddy {
 namespace {
@@ -447,6 +449,59 @@ TEST_F(TruncatedCopyTest, ForcedVouchEndsTheWaitForAnUnreadableWriteAfterARestor
   restore_control_plane();
   ASSERT_EQ(confirm_restore(), "");
   expect_service_after_advised_vouch();
+}
+
+// Both members restart without the batch of an acknowledged write.
+class ErasedBatchTest : public TruncatedCopyTest {
+ protected:
+  void SetUp() override { start_without_scrub(/*wait_seconds=*/900); }
+
+  void erase_last_write(Duration idle_time) {
+    // A heartbeat with the write's position would get the stores quarantined.
+    for (SimulatedServer* member : {old_primary, old_buddy}) isolate_from_controllers(*member);
+    const std::array old_files = {get_store_file(*old_primary), get_store_file(*old_buddy)};
+    ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+    cluster->run_for(idle_time);
+    expect_loss_of_block();
+    old_epoch = get_epoch();
+    for (SimulatedServer* member : {old_primary, old_buddy}) {
+      cluster->crash_server(*member);
+      const Buffer fixed_blocks = Buffer::allocate(storage::kMinSegmentBlocks * kBlockBytes);
+      FileContent& file = get_store_file(*member);
+      file.read(0, fixed_blocks.span());
+      file = old_files[member == old_primary ? 0 : 1];
+      file.write(0, {fixed_blocks}, /*is_durable=*/true);
+      member->start();
+    }
+    get_network().heal_partitions();
+    cluster->run_for(10s);
+  }
+
+  void expect_wait_until_forced_vouch() {
+    EXPECT_EQ(get_epoch(), old_epoch);
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    expect_service_after_advised_vouch();
+  }
+
+  Epoch old_epoch{};
+};
+
+TEST_F(ErasedBatchTest, SealedWriteIsGivenUpOnlyByAForcedVouch) {
+  erase_last_write(30ms);
+  expect_wait_until_forced_vouch();
+}
+
+TEST_F(ErasedBatchTest, WaitOutlastsARestore) {
+  erase_last_write(30ms);
+  restore_control_plane();
+  ASSERT_EQ(confirm_restore(), "");
+  expect_wait_until_forced_vouch();
+}
+
+TEST_F(ErasedBatchTest, UnsealedWriteIsGivenUpOnlyByAForcedVouch) {
+  erase_last_write(0ms);
+  check_known_failure(get_epoch() == old_epoch, "a power loss can leave the same bytes");
+  EXPECT_TRUE(cluster->get_state().volumes_with_saved_tail.contains(volume));
 }
 
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {

@@ -308,8 +308,8 @@ TEST_P(FairnessTest, VolumesSaturateDiskBandwidth) {
       const double disk_count = volume_count == 1 ? 1 : is_write ? 1.5 : 3;
       check_known_miss(figures.p99, figures.get_p99_goal(), 5,
                        "a part or a checkpoint cannot be interrupted");
-      // Each log batch of 32 data blocks also has a trailer.
-      const double data_share = is_write ? 0.9 * 33 / 34 : 1;
+      // Each log batch of 32 data blocks also has a trailer and an intent record.
+      const double data_share = is_write ? 0.9 * 33 / 35 : 1;
       EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * data_share * 50 * disk_count);
     }
   }

@@ -35,6 +35,8 @@ TEST_F(ReturningDiskTest, DiskThatIsLostBeforeItsReplacementLacksLaterWrites) {
   start_cluster();
   const DiskId disk = cluster->get_volume(volume).buddy;
   isolate_from_controllers(*old_primary);
+  // The buddy's session must end while the primary's last heartbeat still counts.
+  get_network().reset_connections(old_buddy->get_host());
   const auto return_disk = cluster->displace_disk(*old_buddy, {});
   old_buddy->start();
   ASSERT_TRUE(cluster->run_until([&] { return is_lost(disk); }));
