@@ -1,15 +1,29 @@
 # Takeovers from descheduled and overloaded leaders
 
-Both bugs are open. `stall-conditions.md` records them as costs. These are simulated results of a prototype, which is not
-in the product.
+**Found by** the model that limited the takeover back-off, which recorded both bugs as costs in [stall-conditions.md](stall-conditions.md).
+All results are simulated.
+
+**Symptoms.** If every new leader was descheduled for 1 s, the standbys deposed each before its first record, and no failover finished.
+And one append with 301 ms of processor time let a controller's back-off grow to 15 s.
+
+**Fixes** in `TakeoverPolicy`:
+
+- After two takeovers without another record, while the leader is needed and reads take under 150 ms, the timeout is at least 1.2 s.
+  The failover then takes 2.1 s.
+- The back-off ends at 0.7 s plus 8 times the longest processor time, at most 15 s.
+
+| failed attempt | result |
+| --- | --- |
+| Reset the count only after 5 s of steady appends | `FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers` fails |
+| A timeout of 1.5 s, on any log | It passed all existing tests. A new one fails the fourth leader in a row with every latency near its limit, and exceeded the bound in 2 of 12 seeds |
+| 1.2 s, on any log | It still exceeded the bound. With the limit on the reads, the longest of 300 seeds is 4.8 s |
 
 **A wrong test.** `FailoverFinishesWhileEachNewLeaderIsDescheduled` paused the leader again within 50 us of each resumption,
-so it failed even when the takeovers had ended. It now pauses each term's leader once, and still shows the bug.
+so it failed even when the takeovers had ended. It now pauses each term's leader once.
 
-| change to `TakeoverPolicy` | result |
-| --- | --- |
-| Count the takeovers while the leader is needed. Reset the count at an ordinary record, or when it is not needed. From a count of 2, use the idle timeout of 1.5 s | The corrected test passes, and so does `FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers`. It does not cover longer pauses |
-| The same, reset only after 5 s of steady appends | The second test fails |
-| End the back-off at 0.7 s plus 8 times the longest measured processor time, at most 15 s | `OverloadedControllerTakesOverWithinTheStallBound` and `TakeoversEndWhenEveryNewLeaderIsOverloadedAtFirst` pass. Two cases of `TakeoverPolicyTest` fail, which assert the longer back-off after 301 ms |
+**Left.** Leaders that are each descheduled for over 1.2 s, or for over 0.7 s on a slow log, still depose each other. Each pause is a new fault
+for the stall bound. Above 0.54 s of processor time for one append, the back-off can still exceed 5 s, so an overloaded controller stays outside the bound.
 
-No random schedules were run with the prototype.
+**Tests.** `StallGoalTest.FailoverFinishesWhileEachNewLeaderIsDescheduled`, `StallGoalTest.OverloadedControllerTakesOverWithinTheStallBound`,
+`StallBoundTest.FailoverFitsAfterTheFailureOfSeveralNewLeaders` and `TakeoverPolicyTest`. Two cases of the last asserted the long back-off after
+301 ms of processor time, and now use 2 s.

@@ -24,8 +24,14 @@ constexpr Duration kAllowancePerVolume = 1us;
 constexpr double kBackoffFactor = 3;
 constexpr Duration kSteadyPeriod = kStallBound;
 // The back-off ends at kMaxRecordInterval, which fits the stall bound. Overloaded leaders would
-// then depose each other without end, so theirs ends at this timeout.
+// then depose each other without end, so their limit grows by a multiple of their processor time.
+// The factor allows for a successor that shares its processor.
+constexpr int kOverloadBackoffFactor = 8;
 constexpr Duration kMaxOverloadTimeout = 3 * kStallBound;
+// Descheduled leaders use no processor time. After this many takeovers without another record, the
+// timeout is at least kUnproductiveTimeout.
+constexpr uint32_t kMinUnproductiveTakeoverCount = 2;
+constexpr Duration kUnproductiveTimeout = 1200ms;
 
 }  // namespace
 
@@ -50,6 +56,7 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
   }
   log_silence_ = {};
   volume_count_ = volume_count;
+  unproductive_takeover_count_ = is_takeover ? unproductive_takeover_count_ + 1 : 0;
   if (now - std::exchange(append_time_, now) > kMaxReadInterval) series_start_time_ = now;
   if (is_takeover) {
     ++takeover_count_;
@@ -58,12 +65,12 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
   } else if (now - series_start_time_ >= kSteadyPeriod &&
              !is_bug_seeded("steady_leader_keeps_takeover_backoff")) {
     takeover_count_ = 0;
-    was_overloaded_ = false;
+    overload_busy_time_ = {};
   }
 }
 
 void TakeoverPolicy::record_busy_time(Duration busy_time) {
-  if (busy_time > kMaxLogLatency) was_overloaded_ = true;
+  if (busy_time > kMaxLogLatency) overload_busy_time_ = std::max(overload_busy_time_, busy_time);
 }
 
 void TakeoverPolicy::record_leadership(MonotonicTime now) {
@@ -97,6 +104,11 @@ bool TakeoverPolicy::is_leader_silent(MonotonicTime time,
 bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
                                       const HeartbeatSummary& heartbeats) {
   is_report_takeover_ = false;
+  // On a slow log, a failover has no time for the longer timeout.
+  if (!heartbeats.is_leader_needed ||
+      read_start_time > read_time_ + kLogPollInterval + kSlowLogLatency) {
+    unproductive_takeover_count_ = 0;
+  }
   const bool is_silent = is_leader_silent(read_start_time, heartbeats);
   log_silence_ = compute_log_silence(read_start_time);
   read_time_ = std::max(read_time_, read_start_time);
@@ -128,10 +140,14 @@ Duration TakeoverPolicy::get_timeout(Duration urgent_timeout, bool is_leader_nee
   if (is_bug_seeded("waiting_server_does_not_hasten_takeover")) is_leader_needed = false;
   const Duration timeout = is_leader_needed ? urgent_timeout : kIdleTimeout;
   const Duration allowance = kAllowancePerVolume * (volume_count_ + 1);
+  const Duration max_timeout = std::min(
+      kMaxRecordInterval + kOverloadBackoffFactor * overload_busy_time_, kMaxOverloadTimeout);
   const double backoff_seconds =
       std::min(to_seconds(allowance) * std::pow(kBackoffFactor, takeover_count_),
-               to_seconds((was_overloaded_ ? kMaxOverloadTimeout : kMaxRecordInterval) - timeout));
-  return timeout + std::max(allowance, from_seconds(backoff_seconds));
+               to_seconds(max_timeout - timeout));
+  const Duration min_timeout =
+      unproductive_takeover_count_ >= kMinUnproductiveTakeoverCount ? kUnproductiveTimeout : 0s;
+  return std::max(timeout + std::max(allowance, from_seconds(backoff_seconds)), min_timeout);
 }
 
 }  // namespace buddy

@@ -87,8 +87,11 @@ class TakeoverPolicy {
   size_t volume_count_ = 0;
   // The takeovers since a leader last appended steadily.
   uint32_t takeover_count_ = 0;
-  // Whether this controller has been an overloaded leader since then.
-  bool was_overloaded_ = false;
+  // This controller's longest busy time as an overloaded leader since then, or 0.
+  Duration overload_busy_time_{};
+  // The takeovers since the leader last appended another record or was not needed, or a read was
+  // slow.
+  uint32_t unproductive_takeover_count_ = 0;
   // The last record, and the first of its series: one term's records without a long interval.
   MonotonicTime append_time_{};
   MonotonicTime series_start_time_{};

@@ -39,9 +39,11 @@ class TakeoverPolicyTest : public testing::Test {
     return has_taken_over;
   }
 
-  void record_takeovers(int takeover_count) {
+  // With `has_progress`, each new leader appends one more record.
+  void record_takeovers(int takeover_count, bool has_progress = true) {
     for (; takeover_count > 0; --takeover_count) {
       policy_.record_append(now_, /*is_takeover=*/true, volume_count_);
+      if (has_progress) policy_.record_append(now_, /*is_takeover=*/false, volume_count_);
     }
     policy_.record_heartbeat(now_);
   }
@@ -114,8 +116,24 @@ TEST_F(TakeoverPolicyTest, LimitsTheBackoffWithoutAnOverload) {
   EXPECT_NEAR(poll_until_takeover(kIdleFleet), 1650, 50);
 }
 
-TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {
+TEST_F(TakeoverPolicyTest, LimitsTheBackoffInProportionToTheOverload) {
+  policy_.record_busy_time(400ms);
   policy_.record_busy_time(301ms);
+  record_takeovers(1000);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 3900, 30);
+}
+
+TEST_F(TakeoverPolicyTest, WaitsLongerAfterTwoTakeoversWithoutAnotherRecord) {
+  record_takeovers(1, /*has_progress=*/false);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 175, 10);
+  record_takeovers(1, /*has_progress=*/false);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 1200, 10);
+  record_takeovers(1, /*has_progress=*/false);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet, /*read_latency=*/200ms), 1000);
+}
+
+TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {
+  policy_.record_busy_time(2s);
   record_takeovers(10);
   EXPECT_LT(poll_until_takeover(kWaitingFleet), 350);
   record_takeovers(1000);
@@ -123,14 +141,14 @@ TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {
 
   volume_count_ = 150'000;
   append_records(52, kLivenessInterval);
-  policy_.record_busy_time(301ms);
+  policy_.record_busy_time(2s);
   record_takeovers(3);
   EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 4225, 30);
 }
 
 TEST_F(TakeoverPolicyTest, KeepsTheBackoffUntilALeaderAppendsSteadily) {
   volume_count_ = 150'000;
-  policy_.record_busy_time(301ms);
+  policy_.record_busy_time(2s);
   record_takeovers(3);
   append_records(300, 500ms);
   EXPECT_GT(poll_until_takeover(kWaitingFleet), 3500);

@@ -75,7 +75,7 @@ TEST_F(StallGoalTest, FailoverFinishesWhileEachNewLeaderIsDescheduled) {
     }
     cluster->run_for(50us);
   }
-  check_known_stall(get_stall(), "the takeover timeout stays below 1 s without an overload");
+  EXPECT_LT(get_stall() / 1ms, kStallBound / 1ms);
 }
 
 // The simulator has no processor time, so this drives the policy directly.
@@ -90,8 +90,7 @@ TEST_F(StallGoalTest, OverloadedControllerTakesOverWithinTheStallBound) {
   MonotonicTime now = start_time;
   while (!policy.should_take_over(now, heartbeats) && now < start_time + 1min)
     now += kLogPollInterval;
-  check_known_miss((now - start_time) / 1ms, kStallBound / 1ms, 4,
-                   "an overloaded controller backs off for up to 15 s");
+  EXPECT_LT((now - start_time) / 1ms, kStallBound / 1ms);
 }
 
 }  // namespace
