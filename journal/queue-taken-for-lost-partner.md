@@ -39,7 +39,8 @@ rejected in [rare-stalls.md](rare-stalls.md), because it failed this test. It en
 No write of the burst finishes in its first 10 s. The 1.7 MiB that leave before the client has any sample need 6.6 s, and the primary refuses them
 after 3 s.
 
-`StormTest` has the other cases as expected failures, with 9 servers and 36 volumes. Its ceilings cover these ranges of 40 seeds.
+`StormTest` has the other cases as expected failures, with 9 servers and 36 volumes. These ranges of 40 seeds precede
+[lost-segment-taken-for-lost-server.md](lost-segment-taken-for-lost-server.md).
 
 | case | needless reconfigurations before: mean, most | after | longest request before, s | after |
 | --- | --- | --- | --- | --- |

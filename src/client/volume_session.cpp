@@ -1,6 +1,7 @@
 #include "client/volume_session.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/client_timing.h"
 #include "client/reply_error.h"
@@ -29,6 +30,10 @@ bool is_final(ReplyStatus status) {
 
 bool is_persistently_refused(const RequestPart& part) {
   return part.refusal_count >= 6 && !is_bug_seeded("success_hides_refused_part");
+}
+
+bool is_refused_write(const RequestPart& part) {
+  return part.operation == Operation::kWrite && part.refusal_count > 0;
 }
 
 }  // namespace
@@ -386,12 +391,23 @@ void VolumeSession::send_part(RequestPart& part) {
 }
 
 void VolumeSession::send_unsent_parts() {
+  // Refused data would congest the links that the fill of an unavailable volume needs, so the
+  // refused writes take turns.
+  const bool repeats_one_write =
+      last_refusal_ == ReplyStatus::kUnavailable && retry_delay_ == kMaxRetryDelay;
+  auto refused_writes = std::views::filter(parts_, is_refused_write);
+  const auto next_write = std::ranges::min_element(refused_writes, {}, &RequestPart::refusal_count);
   is_resend_deferred_ = false;
   for (RequestPart& part : parts_) {
     if (part.request_id != 0) continue;
-    is_resend_deferred_ = !check_window(*part.request);
-    if (is_resend_deferred_) return;
-    send_part(part);
+    if (repeats_one_write && is_refused_write(part) && &part != &*next_write) {
+      is_resend_deferred_ = true;
+    } else if (check_window(*part.request)) {
+      send_part(part);
+    } else {
+      is_resend_deferred_ = true;
+      return;
+    }
   }
 }
 
@@ -410,10 +426,13 @@ void VolumeSession::resend_in_new_epoch() {
 }
 
 void VolumeSession::reset_backoff(RequestPart& served_part) {
+  if (is_refused_write(served_part) && last_refusal_ == ReplyStatus::kUnavailable)
+    last_refusal_ = ReplyStatus::kOk;
   // A primary that has missed a resize serves some parts and refuses others. The backoff must then
   // still grow, because its limit starts a handover.
   served_part.refusal_count = 0;
-  if (last_refusal_ != ReplyStatus::kOk && std::ranges::none_of(parts_, is_persistently_refused)) {
+  const bool was_refused = last_refusal_ != ReplyStatus::kOk || retry_delay_ > 0s;
+  if (was_refused && std::ranges::none_of(parts_, is_persistently_refused)) {
     retry_delay_ = {};
     last_refusal_ = ReplyStatus::kOk;
   }

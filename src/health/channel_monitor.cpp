@@ -9,6 +9,8 @@ namespace {
 
 // Also a channel that is never silent has its round trip measured, at this multiple of the timeout.
 constexpr int kSampleIntervalFactor = 2;
+// One lost segment silences a working connection for almost this long.
+constexpr Duration kMinSilence = kRetransmissionTimeout + 20ms;
 
 }  // namespace
 
@@ -88,6 +90,10 @@ bool ChannelMonitor::is_delay_similar(const ChannelMonitor& other) const {
          std::max(round_trip_, get_ping_age()) <= max_similar_delay + kLimits.max_latency;
 }
 
+void ChannelMonitor::record_expected_round_trip(Duration round_trip) {
+  estimator_.record_delay(round_trip, runtime_.get_time());
+}
+
 void ChannelMonitor::record_refusal() {
   if (!is_bug_seeded("refused_connection_is_no_evidence")) set_health(Health::kUnreachable);
 }
@@ -132,8 +138,18 @@ MonotonicTime ChannelMonitor::get_overdue_time(MonotonicTime ping_time) const {
                          ? kCongestionFactor
                          : 1;
   const Duration timeout = std::min(factor * estimator_.get_timeout(), kMaxDetectionTime);
+  const MonotonicTime start_time = get_silence_start_time(ping_time);
+  // The segment that started the silence may have been lost. A path that had been idle has few
+  // segments to lose, and its fault may already be old.
+  const Duration retransmission_time = std::min(
+      kMinSilence + HealthEstimator::kTimeoutFactor * std::max(round_trip_, previous_round_trip_),
+      kLimits.max_timeout);
+  const Duration idle_time = wait_start_time_ ? kLimits.max_timeout : 2 * kRetransmissionTimeout;
+  const MonotonicTime min_time = has_echo_ ? std::min(start_time + retransmission_time,
+                                                      owner_.get_last_receive_time() + idle_time)
+                                           : start_time;
   const MonotonicTime overdue_time =
-      std::min(std::max(get_silence_start_time(ping_time) + timeout, ping_time + timeout * 2 / 3),
+      std::min(std::max({start_time + timeout, ping_time + timeout * 2 / 3, min_time}),
                ping_time + kMaxDetectionTime);
   if (!is_suspected_) return overdue_time;
   const Duration ping_timeout =

@@ -51,6 +51,8 @@ class ChannelMonitor {
   // The request of `send_time` was answered, and the network took `round_trip` of that time. This
   // replaces a periodic ping, unless the round trip is long enough to change the timeout.
   void record_reply(MonotonicTime send_time, Duration round_trip);
+  // Other paths have `round_trip`, which lengthens the timeout before this one has been measured.
+  void record_expected_round_trip(Duration round_trip);
   void record_refusal();
   // Other evidence says that the peer is lost. Until its next echo, only the latest round trip
   // lengthens the timeout.

@@ -8,6 +8,8 @@ namespace buddy {
 namespace {
 
 constexpr Duration kMinTimeout = ChannelMonitor::kLimits.min_timeout;
+// It outlasts a retransmission and four round trips of 1 ms.
+constexpr Duration kMinBusyTimeout = 224ms;
 
 // The peer echoes each ping after round_trip, unless it is silent.
 class ChannelMonitorTest : public testing::Test, public ChannelMonitor::Owner {
@@ -66,7 +68,7 @@ class ChannelMonitorTest : public testing::Test, public ChannelMonitor::Owner {
 
 TEST_F(ChannelMonitorTest, SilenceCountsFromTheRequest) {
   world.run_for(50ms);
-  EXPECT_EQ(measure_detection(), kMinTimeout);
+  EXPECT_EQ(measure_detection(), kMinBusyTimeout);
 }
 
 TEST_F(ChannelMonitorTest, SlowPeerThatEchoesStaysHealthy) {
@@ -92,14 +94,14 @@ TEST_F(ChannelMonitorTest, TimelyRepliesReplacePings) {
   ping_count = 0;
   exchange_requests(100, 1ms, 150ms);
   EXPECT_EQ(ping_count, 0);
-  EXPECT_EQ(measure_detection(), kMinTimeout);
+  EXPECT_EQ(measure_detection(), kMinBusyTimeout);
 }
 
 TEST_F(ChannelMonitorTest, QueuedRequestsNeitherReplacePingsNorRaiseTheTimeout) {
   ping_count = 0;
   exchange_requests(100, 45ms, 0ms);
   EXPECT_GE(ping_count, 8);
-  EXPECT_LE(measure_detection(), kMinTimeout);
+  EXPECT_LE(measure_detection(), kMinBusyTimeout);
 }
 
 TEST_F(ChannelMonitorTest, RepliesToOldRequestsDoNotHideOneWayCut) {
@@ -128,7 +130,7 @@ TEST_F(ChannelMonitorTest, TimeoutFallsOnQuietNetwork) {
   world.run_for(1s);
   round_trip = 1ms;
   world.run_for(2 * HealthEstimator::kDelayWindow);
-  EXPECT_LE(measure_detection(), kMinTimeout);
+  EXPECT_LE(measure_detection(), kMinBusyTimeout);
 }
 
 TEST_F(ChannelMonitorTest, LatePeerIsDegradedUntilItRecovers) {

@@ -10,6 +10,8 @@ inline constexpr Duration kStallBound = 5s;
 // The slowest link and disk under which the bound holds.
 inline constexpr Duration kMaxRoundTrip = 400ms;
 inline constexpr Duration kMaxDiskLatency = 100ms;
+// The least time by which a lost segment delays its TCP connection, if no later one reveals it.
+inline constexpr Duration kRetransmissionTimeout = 200ms;
 
 // A failover at those limits takes a round trip for each of a client's complaint, the grant, the
 // prepare, the commit and the new route, and two for the repeated write. The prepare and that write

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/log.h"
+#include "health/stall_bound.h"
 #include "rpc/control.pb.h"
 #include "rpc/handshake.h"
 
@@ -11,6 +12,9 @@ namespace buddy {
 namespace {
 
 constexpr Duration kSilenceTimeout = 3s;
+// A channel that awaits the answer to its hello sends nothing, so a controller whose host has
+// rebooted never resets it. This covers the round trips of TCP and of the hello, with one loss.
+constexpr Duration kHelloTimeout = 2 * kMaxRoundTrip + kRetransmissionTimeout;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -79,6 +83,9 @@ class LeaderFollower final : public ControllerConnection {
     // Checks for silence while there is a channel, and otherwise opens one.
     std::unique_ptr<Timer> timer;
     Duration retry_delay = kMinRetryDelay;
+    // The last channel was closed at kHelloTimeout. The controller may only be slow, so the next
+    // one has kSilenceTimeout.
+    bool has_hello_timed_out = false;
     std::optional<Error> error;
     std::string log_error;
   };
@@ -98,7 +105,7 @@ class LeaderFollower final : public ControllerConnection {
              },
          .on_frame = [this, &link](Frame& frame) { handle_frame(link, frame); },
          .on_closed = [this, &link](const Error& error) { close_link(link, error); }});
-    link.timer->start(kSilenceTimeout);
+    link.timer->start(kHelloTimeout);
   }
 
   void close_link(Link& link, Error error) {
@@ -108,6 +115,7 @@ class LeaderFollower final : public ControllerConnection {
     }
     link.error = std::move(error);
     link.channel.reset();
+    link.has_hello_timed_out = false;
     link.timer->start(add_jitter(runtime_, link.retry_delay));
     link.retry_delay = std::min(2 * link.retry_delay, kMaxRetryDelay);
   }
@@ -115,8 +123,14 @@ class LeaderFollower final : public ControllerConnection {
   void handle_timer(Link& link) {
     if (!link.channel) return open_link(link);
     const Duration silence = runtime_.get_time() - link.channel->get_last_receive_time();
-    if (silence >= kSilenceTimeout || link.channel->is_send_queue_full()) {
-      return close_link(link, {ErrorCode::kTimeout, link.address + " does not respond"});
+    // The hello leaves once TCP has connected.
+    const bool is_hello_overdue = !link.channel->is_ready() && silence >= kHelloTimeout &&
+                                  link.channel->get_unsent_bytes() == 0 &&
+                                  !link.has_hello_timed_out;
+    if (silence >= kSilenceTimeout || is_hello_overdue || link.channel->is_send_queue_full()) {
+      close_link(link, {ErrorCode::kTimeout, link.address + " does not respond"});
+      link.has_hello_timed_out = is_hello_overdue;
+      return;
     }
     link.timer->start(kSilenceTimeout - silence);
   }

@@ -25,13 +25,15 @@ uint64_t hash_address(const std::string& address) {
 
 }  // namespace
 
-Link::Link(LinkContext& context, DiskId peer)
+Link::Link(LinkContext& context, DiskId peer, Duration expected_round_trip)
     : context_(context),
       peer_(peer),
       connect_delay_(kHeartbeatInterval),
       monitor_(context.runtime, *this, get_idle_interval(context.disk, peer)),
       last_needed_time_(context.runtime.get_time()),
-      echo_request_timer_(context.runtime.create_timer([this] { send_ping(); })) {}
+      echo_request_timer_(context.runtime.create_timer([this] { send_ping(); })) {
+  monitor_.record_expected_round_trip(expected_round_trip);
+}
 
 Health Link::get_health() const {
   return std::max(monitor_.get_health(), to_health(peer_condition_));

@@ -37,7 +37,7 @@ struct LinkContext {
 // The channel to one peer, with its heartbeats and its health.
 class Link final : public PeerLink, private Connection::Handler, private ChannelMonitor::Owner {
  public:
-  Link(LinkContext& context, DiskId peer);
+  Link(LinkContext& context, DiskId peer, Duration expected_round_trip = {});
 
   DiskId get_peer() const override { return peer_; }
   uint64_t get_session() const override { return session_; }

@@ -39,10 +39,22 @@ bool LinkTable::has_only_shared_queue() const {
   return has_lagging_link;
 }
 
+Duration LinkTable::find_min_round_trip() const {
+  Duration min_round_trip = Duration::max();
+  for (const auto& [peer, link] : links_) {
+    if (link->get_monitor().was_recently_late()) return 0s;
+    if (link->get_round_trip() > 0s)
+      min_round_trip = std::min(min_round_trip, link->get_round_trip());
+  }
+  return min_round_trip == Duration::max() ? 0s : min_round_trip;
+}
+
 std::shared_ptr<PeerLink> LinkTable::get_link(DiskId peer) {
-  std::unique_ptr<Link>& link = links_[peer];
-  if (link) return link->acquire_handle();
-  link = std::make_unique<Link>(context_, peer);
+  if (const auto entry = links_.find(peer); entry != links_.end())
+    return entry->second->acquire_handle();
+  // On a slow network, the shortest timeout would fail every candidate during its handshake.
+  const Duration expected_round_trip = find_min_round_trip();
+  const auto& link = links_[peer] = std::make_unique<Link>(context_, peer, expected_round_trip);
   std::shared_ptr<PeerLink> handle = link->acquire_handle();
   link->update_connection(addresses_.get(peer).address());
   return handle;

@@ -39,6 +39,9 @@ class LinkTable {
   bool is_queue_shared(const Link& link) const;
   // Some links lag, such a queue explains all of them, and no peer reports a fault.
   bool has_only_shared_queue() const;
+  // Of the links that have been measured, or 0 if there is none. It is also 0 after a late round
+  // trip, because a congested network should get no new pairs.
+  Duration find_min_round_trip() const;
 
   LinkContext context_;
   const AddressBook& addresses_;

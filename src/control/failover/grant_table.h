@@ -68,6 +68,9 @@ class GrantTable {
   // Whether any volume's request has found no disk within `max_age`.
   bool is_candidate_needed(Duration max_age) const;
 
+  // The grants that made `disk` an empty buddy, in the latest series of such grants.
+  uint32_t get_empty_buddy_count(DiskId disk) const;
+
   void erase_volume(VolumeId volume) { entries_.erase(volume); }
   void prefetch_volume(VolumeId volume) const { prefetch_object(find_entry(volume)); }
 
@@ -81,6 +84,7 @@ class GrantTable {
 
   const Entry* find_entry(VolumeId volume) const;
   bool is_revoked(Epoch epoch, const Disk& disk) const;
+  void record_empty_buddy(DiskId disk);
 
   Runtime& runtime_;
   const ClusterState& state_;
@@ -89,6 +93,8 @@ class GrantTable {
   MonotonicTime missing_candidate_time_ = MonotonicTime::min();
   // By Disk::index: the grants through this epoch are revoked.
   std::vector<Epoch> revoked_epochs_;
+  boost::unordered_flat_map<DiskId, uint32_t> empty_buddy_counts_;
+  MonotonicTime empty_buddy_series_end_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

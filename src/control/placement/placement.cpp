@@ -36,10 +36,10 @@ int get_separation_penalty(const ServerRecord& first, const ServerRecord& second
          (first.rack_index == second.rack_index ? kInSameRack : 0);
 }
 
-// Spreads a storm's volumes evenly, although none of their copies is recorded yet.
+// Breaks ties between disks, differently for each volume. The result is in [0, 1).
 double hash_copy(VolumeId volume, DiskId disk) {
   const uint64_t hash = to_integer(volume) * 0x9e3779b97f4a7c15 ^ to_integer(disk);
-  return static_cast<double>((hash ^ hash >> 32) * 0xbf58476d1ce4e5b9 >> 40);
+  return static_cast<double>((hash ^ hash >> 32) * 0xbf58476d1ce4e5b9 >> 40) / (1 << 24);
 }
 
 uint64_t get_percentage(uint64_t value, uint32_t percent) {
@@ -285,6 +285,11 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
                                           const std::vector<const Disk*>* candidates) {
   const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
   const uint32_t floor_percent = context_.state.settings.space_floor_percent();
+  // Each buddy adds its volume's writes to a server's link. A random choice would saturate some
+  // links in an outage whose load the remaining servers can carry.
+  const auto get_load = [&](DiskId disk) {
+    return context_.grants.get_empty_buddy_count(disk) + hash_copy(volume.id, disk);
+  };
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     const ServerRecord& server = *disk.server;
     if (&server == proposer.server || volume.find_copy(disk.id) != nullptr) return std::nullopt;
@@ -303,16 +308,16 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.get_reserved_bytes() ? kLacksSpaceForFullCopy : 0);
-    return Score{penalty, hash_copy(volume.id, disk.id)};
+    return Score{penalty, get_load(disk.id)};
   };
   Choice best;
   if (candidates != nullptr) {
     for (const Disk* disk : *candidates) consider_disk(*disk, get_score, best);
     return best.disk;
   }
-  // The usual result is a partner without a penalty, and a higher hash rules out most others.
+  // The usual result is a partner without a penalty, and a higher load rules out most others.
   for (const DiskId id : get_partners(proposer)) {
-    if (best.disk != nullptr && Score{0, hash_copy(volume.id, id)} >= best.score) continue;
+    if (best.disk != nullptr && Score{0, get_load(id)} >= best.score) continue;
     consider_disk(context_.get_disk(id), get_score, best);
   }
   if (best.disk != nullptr && best.score.first == 0) return best.disk;

@@ -117,7 +117,9 @@ TEST_P(ChurnTest, PrepareOutlastsARetransmissionDuringAnOverload) {
   };
   cluster->add_step_trigger(
       ProtocolStep::kPrepare, 0s, [&](SimulatedHost& proposer, SimulatedHost& candidate) {
-        get_network().get_link(candidate, proposer).conditions.loss_probability = 1;
+        // The link's own timeout outlasts one retransmission, so the reply needs two.
+        get_network().get_link(candidate, proposer).conditions = {
+            .minimum_delay = 200ms, .maximum_delay = 200ms, .loss_probability = 1};
       });
   const uint64_t initial_count = count_grants();
   cluster->create_volume();

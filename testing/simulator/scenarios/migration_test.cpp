@@ -1,5 +1,6 @@
 // Guests behind gateways: reconnects and handovers.
 
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -170,6 +171,25 @@ TEST_F(UnforcedGatewayTest, HolderThatReconnectsAtTheEndOfAFirstWritesWaitKeepsT
   cluster->get_world().schedule(kClientPresenceTimeout + 500ms, [&] { host.resume(); });
   expect_fenced(competitor);
   EXPECT_TRUE(write_sector(holder, 't'));
+}
+
+// Seed 96000669, with restores, had this wait after a failover of 3.2 s.
+TEST_F(UnforcedGatewayTest, AnonymousGuestOfAKilledGatewayResumesAfterASlowFailover) {
+  const Handle guest = open_export(0, {.is_local = false, .may_use_tag = false}).value();
+  ASSERT_TRUE(write_sector(guest, 's'));
+  cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
+  cluster->run_for(3s);
+  restart_gateway(0);
+  get_network().reset_connections(cluster->get_gateways()[0].get_host());
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  // The guest has reconnected before the last fault.
+  cluster->run_for(500ms);
+  cluster->find_leader()->lose_power();
+  const Duration fault_time = cluster->get_world().get_time();
+  EXPECT_TRUE(write_sector(guest, 'a'));
+  check_known_miss((cluster->get_world().get_time() - fault_time) / 1ms,
+                   StallChecker::kStallBound / 1ms, /*max_ratio=*/2,
+                   "the wait for the killed gateway starts only after the failover");
 }
 
 // The primary delays the new guest's claim while the gateway's previous process may be alive.

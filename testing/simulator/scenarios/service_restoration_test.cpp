@@ -50,6 +50,24 @@ TEST_F(ServiceRestorationTest, PrimaryWithoutControllersKeepsServingBesideARetur
   expect_service_without_fill();
 }
 
+TEST_F(ServiceRestorationTest, ClientOfAnUnavailableVolumeRepeatsOneWriteAtATime) {
+  kill_primary_during_replay();
+  for (uint64_t block = 0; block < 64; ++block) submit_write(100 + 2 * block);
+  cluster->run_for(1s);
+  const auto sent_bytes = std::make_shared<uint64_t>(0);
+  cluster->get_frame_monitor().add_observer([sent_bytes](const ObservedFrame& frame) {
+    if (frame.decode_header<ClientRequest>()) *sent_bytes += frame.payload.size();
+  });
+  cluster->run_for(2s);
+  const auto& submission_times = get_client().get_attachments().at(volume).submission_times;
+  ASSERT_GE(submission_times.size(), 64U);
+  EXPECT_GT(*sent_bytes, 0U);
+  EXPECT_LE(*sent_bytes, 20 * kBlockBytes);
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
+  EXPECT_TRUE(cluster->run_until([&] { return submission_times.size() < 64; }));
+  EXPECT_TRUE(cluster->run_until([&] { return submission_times.empty(); }, 100ms));
+}
+
 TEST_F(ServiceRestorationTest, PrimaryThatRegistersLateWithANewLeaderKeepsServing) {
   start_cluster_with_returned_buddy();
   cluster->record_fault("kill", "leader");

@@ -1,14 +1,15 @@
 // Faults under which adaptive timeouts, handshakes and retries must still fit the stall bound.
 
 #include "health/stall_bound.h"
+#include "control/log/takeover_policy.h"
 #include "rpc/pair_report.h"
 #include "rpc/timing.h"
-#include "simulator/scenarios/regression_fixture.h"
+#include "simulator/scenarios/stall_fixture.h"
 
 namespace buddy {
 namespace {
 
-class StallBoundTest : public RegressionTest {
+class StallBoundTest : public StallTest {
  protected:
   void set_round_trip(const SimulatedProcess& first, const SimulatedProcess& second,
                       Duration round_trip) {
@@ -27,18 +28,45 @@ class StallBoundTest : public RegressionTest {
     }
   }
 
-  void start_cluster_near_latency_limits(const ClusterOptions& options = make_options()) {
-    start_cluster(options);
-    const Epoch epoch = get_epoch();
+  void slow_down_log_and_disks() {
     cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
     for (const SimulatedServer& server : cluster->get_servers()) {
       set_disk_conditions(server, {.minimum_latency = 95ms, .maximum_latency = 95ms});
     }
+  }
+
+  void start_cluster_near_latency_limits(const ClusterOptions& options = make_options()) {
+    start_cluster(options);
+    const Epoch epoch = get_epoch();
+    slow_down_log_and_disks();
     for (const Duration delay : {40ms, 120ms, 195ms}) {
       get_network().set_conditions({.minimum_delay = delay, .maximum_delay = delay});
       cluster->run_for(3s);
     }
     ASSERT_EQ(get_epoch(), epoch);
+  }
+
+  bool has_unfinished_request() {
+    return !get_client().get_attachments().at(volume).submission_times.empty();
+  }
+
+  // old_buddy then reaches only a server of its own zone, to which it has no link yet.
+  void isolate_other_zones_near_latency_limits(Duration delay) {
+    start_cluster_near_latency_limits(make_stall_options(/*server_count=*/6));
+    cluster->run_for(15s + delay);
+    for (SimulatedServer& server : cluster->get_servers()) {
+      if (server.get_loop_options().front().zone != old_buddy->get_loop_options().front().zone)
+        cluster->isolate_process(server);
+    }
+  }
+
+  void depose_leader() {
+    SimulatedController* leader = cluster->find_leader();
+    cluster->record_fault("pause", leader->get_name());
+    leader->get_host().pause();
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return cluster->find_leader() != nullptr && cluster->find_leader() != leader; }));
+    leader->get_host().resume();
   }
 
   // The primary and the leader fail `delay` after the last of 14 takeovers. With one volume, those
@@ -49,13 +77,7 @@ class StallBoundTest : public RegressionTest {
     ClusterOptions options = make_options();
     options.seed = seed;
     start_cluster_near_latency_limits(options);
-    for (int takeover_count = 0; takeover_count < 14; ++takeover_count) {
-      SimulatedController* leader = cluster->find_leader();
-      leader->get_host().pause();
-      ASSERT_TRUE(cluster->run_until(
-          [&] { return cluster->find_leader() != nullptr && cluster->find_leader() != leader; }));
-      leader->get_host().resume();
-    }
+    for (int takeover_count = 0; takeover_count < 14; ++takeover_count) depose_leader();
     cluster->run_for(delay);
     cluster->isolate_process(*old_primary);
     SimulatedController& leader = *cluster->find_leader();
@@ -288,6 +310,125 @@ TEST_F(StallBoundTest, IncompletePairAcceptsCompleteCopyOverLaggingLink) {
   get_network().heal_partitions();
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
   EXPECT_LT(measure_write(4) / 1ms, kMaxFailoverTime / 1ms);
+}
+
+// Seed 96000669, with restores. The controller's host accepts a connection, and reboots before the
+// process answers its hello.
+TEST_F(StallBoundTest, RebootOfAControllerDuringAHandshakeDelaysARegistrationBriefly) {
+  start_cluster();
+  SimulatedController& leader = *cluster->find_leader();
+  for (SimulatedController& controller : cluster->get_controllers()) {
+    if (&controller != &leader) controller.kill();
+  }
+  leader.get_host().pause();
+  for (SimulatedServer* member : {old_primary, old_buddy}) {
+    member->kill();
+    member->start();
+  }
+  cluster->run_for(200ms);
+  leader.lose_power();
+  leader.start();
+  EXPECT_LT(measure_write(3) / 1ms, kMaxDetectionTime / 1ms);
+}
+
+// The links' timeouts are still at their minimum, so each candidate first counts as silent.
+TEST_F(StallBoundTest, FailoverFitsIfEveryLinkBecomesSlowAroundTheFault) {
+  Duration longest_stall{};
+  for (Duration delay = 0ms; delay < 600ms; delay += 40ms) {
+    for (const bool is_primary_lost : {false, true}) {
+      start_cluster(make_options(900, /*server_count=*/6));
+      slow_down_log_and_disks();
+      cluster->run_for(3s);
+      cluster->isolate_process(is_primary_lost ? *old_primary : *old_buddy);
+      cluster->get_world().schedule(delay, [this] {
+        get_network().set_conditions({195ms, 195ms});
+      });
+      longest_stall = std::max(longest_stall, measure_write(3));
+    }
+  }
+  EXPECT_LT(longest_stall / 1ms, kStallBound / 1ms);
+}
+
+TEST_F(StallBoundTest, HandshakeOnASlowNetworkDoesNotFailTheOnlyCandidate) {
+  for (Duration delay = 0ms; delay < 600ms; delay += 100ms) {
+    isolate_other_zones_near_latency_limits(delay);
+    cluster->get_log().set_conditions({});
+    EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
+  }
+}
+
+TEST_F(StallBoundTest, FailoverFitsNearTheLatencyLimitsIfTheOnlyCandidateNeedsAHandshake) {
+  Duration longest_stall{};
+  for (const bool is_leader_lost : {false, true}) {
+    isolate_other_zones_near_latency_limits(/*delay=*/0s);
+    if (is_leader_lost) cluster->find_leader()->lose_power();
+    submit_write(3);
+    Duration stall{};
+    for (; has_unfinished_request() && stall < 4 * kStallBound; stall += 10ms) {
+      cluster->run_for(10ms);
+      clear_stall_violation();
+    }
+    longest_stall = std::max(longest_stall, stall);
+  }
+  check_known_stall(longest_stall, "the handshake starts only after the grant");
+}
+
+// The write needs 2 s on any link, so the bound's conditions do not hold while it is queued.
+TEST_F(StallBoundTest, LargeWriteFitsAlthoughEveryLinkOfTheOnlyCompleteMemberIsSlow) {
+  start_cluster(make_stall_options(/*server_count=*/6));
+  replace_buddy();
+  cluster->run_for(1s);
+  for (const SimulatedServer& server : cluster->get_servers())
+    get_network().get_link(old_primary->get_host(), server.get_host()).conditions.bytes_per_second =
+        115'000;
+  get_client().submit_request(volume, VolumeHistory::Kind::kWrite, 0, 57 * kSectorsPerBlock);
+  const auto is_finished = [this] { return !has_unfinished_request(); };
+  check_known_failure(cluster->run_until(is_finished, kStallBound),
+                      "a candidate counts as silent while it receives the prepare's tail");
+  get_network().set_conditions({});
+  EXPECT_TRUE(cluster->run_until(is_finished, kStallBound));
+}
+
+// At the bulk window's minimum rate, these reads would take 15 s.
+TEST_F(StallBoundTest, LargeReadsFitOverAnIdleLinkWithJitter) {
+  constexpr uint64_t kSectorsPerRead = 384 * kKiB / kSectorBytes;
+  const auto measure_reads = [this] {
+    const Duration start_time = cluster->get_world().get_time();
+    for (uint64_t index = 0; index < 5; ++index)
+      get_client().submit_request(volume, VolumeHistory::Kind::kRead, index * kSectorsPerRead,
+                                  kSectorsPerRead);
+    EXPECT_TRUE(cluster->run_until([this] { return !has_unfinished_request(); }));
+    return cluster->get_world().get_time() - start_time;
+  };
+  for (const LinkConditions& conditions :
+       std::vector<LinkConditions>{{0ms, 20ms},
+                                   {0ms, 195ms},
+                                   {20ms, 60ms},
+                                   {100ms, 195ms},
+                                   {.mean_batch_interval = 20ms}}) {
+    start_cluster(make_stall_options(/*server_count=*/4));
+    ASSERT_TRUE(cluster->write_blocks(volume, kPrefilledBlocks, kPrefilledBlocks));
+    get_network().set_conditions(conditions);
+    for (int round = 0; round < 10; ++round) EXPECT_LT(measure_reads() / 1ms, kStallBound / 1ms);
+  }
+}
+
+// Two leaders in a row append no record after their takeover, which lengthens the next timeout.
+TEST_F(StallBoundTest, FailoverFitsAfterTheFailureOfSeveralNewLeaders) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster_near_latency_limits(make_stall_options(/*server_count=*/4, seed));
+    if (seed % 4 < 2)
+      cluster->get_log().set_conditions({kSlowLogLatency - 5ms, kSlowLogLatency - 5ms});
+    cluster->run_for(37ms * seed);
+    cluster->isolate_process(*old_primary);
+    submit_write(3);
+    for (int takeover_count = 0; takeover_count < 3; ++takeover_count) depose_leader();
+    SimulatedController& leader = *cluster->find_leader();
+    cluster->record_fault("leader_failure", leader.get_name());
+    seed % 2 == 0 ? leader.lose_power() : leader.get_host().pause();
+    EXPECT_LT(measure_write(4) / 1ms, kStallBound / 1ms);
+  }
 }
 
 // The policy stands for any defect that keeps the primary from trying another server.

@@ -1,5 +1,5 @@
 // A steady load on lossy links, saturated links and backlogged disks. See
-// journal/queue-taken-for-lost-partner.md.
+// journal/queue-taken-for-lost-partner.md and journal/lost-segment-taken-for-lost-server.md.
 
 #include "simulator/scenarios/stall_fixture.h"
 
@@ -88,8 +88,8 @@ TEST_P(StormTest, LossOnEveryLinkKeepsTheStallBound) {
   EXPECT_LT(max_latency / 1ms, kStallBound / 1ms);
   // StallChecker applies the bound to these links.
   EXPECT_GT(cluster->get_longest_stall(), max_latency / 2);
-  check_known_miss(count_configurations(), kVolumeCount, /*max_ratio=*/3,
-                   "a lost heartbeat corroborates the silence of a link that has lost a packet");
+  check_known_miss(count_configurations(), kVolumeCount, /*max_ratio=*/2,
+                   "repeated losses make one link seem slower than the others");
 }
 
 TEST_P(StormTest, BacklogOnEveryDiskCausesNoReconfiguration) {
@@ -115,9 +115,42 @@ TEST_P(StormTest, ZoneOutageThatSaturatesLossyLinksChangesEachPairOnce) {
   const uint64_t expected_count = count_configurations() + isolate_zone();
   run_load(15s);
   expect_backlog_to_clear();
-  constexpr std::string_view kCause = "a failover chooses its buddy without regard to bandwidth";
-  check_known_miss(count_configurations(), expected_count, /*max_ratio=*/3, kCause);
-  check_known_miss(max_latency / 1ms, kStallBound / 1ms, /*max_ratio=*/7, kCause);
+  constexpr std::string_view kCause = "pairs with a backlog move between saturated links";
+  check_known_miss(count_configurations(), expected_count, /*max_ratio=*/2, kCause);
+  check_known_miss(max_latency / 1ms, kStallBound / 1ms, /*max_ratio=*/4, kCause);
+}
+
+TEST_P(StormTest, ZoneOutageSpreadsEmptyBuddiesEvenly) {
+  const auto count_copies = [this] {
+    std::map<const SimulatedServer*, size_t> counts;
+    for (const auto& [id, disk] : cluster->get_state().disks)
+      counts[&cluster->get_server(id)] = disk.volumes.size();
+    return counts;
+  };
+  const auto initial_counts = count_copies();
+  const uint64_t expected_count = count_configurations() + isolate_zone();
+  run_load(1s);
+  ASSERT_EQ(count_configurations(), expected_count);
+  std::map<std::string, std::set<size_t>> added_counts_by_zone;
+  for (const auto& [server, count] : count_copies())
+    added_counts_by_zone[server->get_loop_options().front().zone].insert(count -
+                                                                         initial_counts.at(server));
+  for (const auto& [zone, counts] : added_counts_by_zone)
+    EXPECT_LE(*counts.rbegin() - *counts.begin(), 1U) << zone;
+}
+
+TEST_P(StormTest, RetransmittedRepliesAndHeartbeatsCauseNoReconfiguration) {
+  const auto lose_segments_to = [this](const SimulatedProcess& process) {
+    get_network()
+        .get_link(old_primary->get_host(), process.get_host())
+        .conditions.loss_probability = 1;
+  };
+  for (const SimulatedController& controller : cluster->get_controllers())
+    lose_segments_to(controller);
+  run_load(100ms);
+  lose_segments_to(get_client());
+  run_load(1s);
+  EXPECT_EQ(count_configurations(), kVolumeCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StormTest, testing::Values(1, 2));
