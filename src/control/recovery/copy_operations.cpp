@@ -353,6 +353,13 @@ uint64_t CopyOperations::record_rate_ceiling(const proto::RateCeilingEntry& ceil
   return context_.queue.add_entry(std::move(entry));
 }
 
+void CopyOperations::record_absence(DiskId disk, std::chrono::seconds absence) {
+  proto::LogEntry entry;
+  entry.mutable_set_absence()->set_disk(to_integer(disk));
+  entry.mutable_set_absence()->set_seconds(static_cast<uint64_t>(absence.count()));
+  context_.queue.add_entry(std::move(entry));
+}
+
 void CopyOperations::handle_fill_result(const Disk& sender, const proto::FillResult& result) {
   const FillKey key{VolumeId{result.volume()}, Epoch{result.number()}};
   const auto fill = fills_.find(key);

@@ -59,6 +59,7 @@ class CopyOperations final : public RecoveryContext {
   }
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
   uint64_t record_rate_ceiling(const proto::RateCeilingEntry& ceiling) override;
+  void record_absence(DiskId disk, std::chrono::seconds absence) override;
 
  private:
   using CopyKey = std::pair<VolumeId, DiskId>;

@@ -19,6 +19,7 @@ constexpr size_t kMinMassOutageServers = 2;
 // one copy, so this is much shorter than the wait for an absent server.
 constexpr Duration kReplacedDiskWait = 30s;
 constexpr Duration kMinReplayDeadline = 30s;
+constexpr seconds kAbsenceRecordInterval = 5s;
 // Longer than the back-off and the hold-down between two attempts of a volume.
 constexpr Duration kFailedJoinLifetime = 2min;
 
@@ -142,6 +143,7 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   if (previous.availability == Availability::kStable) {
     entry.absence_time = status.is_reachable ? now : status.change_time;
   }
+  if (!entry.recorded_absence) inherit_absence(disk.id, entry, now);
   // The ordinary wait starts when maintenance ends, or the hold-down would already be past it.
   const bool is_in_maintenance = disk.server->mode == proto::MODE_MAINTENANCE;
   if (std::exchange(entry.is_in_maintenance, is_in_maintenance) && !is_in_maintenance &&
@@ -173,12 +175,37 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
     if (deadline.end_time > entry.replay_deadline.end_time) entry.replay_deadline = deadline;
   }
   entry.deadline = result.is_writable ? hold_down_end : wait_end;
+  record_absence(disk.id, entry, std::min(now, wait_end));
 
   const proto::ServerMode mode = disk.server->mode;
   result.is_draining = mode == proto::MODE_DRAINING || mode == proto::MODE_REMOVED;
   result.accepts_copies =
       result.availability == Availability::kStable && mode == proto::MODE_ACTIVE;
   if (result != previous) on_changed_(disk.id);
+}
+
+// A controller that has restarted does not know when the disk was last heard.
+void AvailabilityTracker::inherit_absence(DiskId disk, Entry& entry, MonotonicTime now) const {
+  const ClusterState& state = context_.get_state();
+  const auto record = state.absence_seconds.find(disk);
+  const seconds absence(record == state.absence_seconds.end() ? 0 : record->second);
+  entry.recorded_absence = absence;
+  // An absence in a backup may have ended since.
+  if (!state.is_restore_unconfirmed)
+    entry.absence_time = std::min(entry.absence_time, now - absence);
+}
+
+// Time up to a mass outage does not count, because that outage may be a shutdown of the cluster,
+// after which every server needs its whole wait to start.
+void AvailabilityTracker::record_absence(DiskId disk, Entry& entry, MonotonicTime end_time) {
+  const MonotonicTime start_time =
+      std::max(entry.absence_time, last_outage_time_.value_or(entry.absence_time));
+  const bool is_absent =
+      entry.availability.availability != Availability::kStable && end_time > start_time;
+  const seconds absence =
+      is_absent ? (end_time - start_time) / kAbsenceRecordInterval * kAbsenceRecordInterval : 0s;
+  if (std::exchange(entry.recorded_absence, absence) != absence)
+    context_.record_absence(disk, absence);
 }
 
 MonotonicTime AvailabilityTracker::get_hold_down_end(const DiskStatus& status,

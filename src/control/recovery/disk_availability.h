@@ -71,6 +71,8 @@ class AvailabilityTracker {
     DiskAvailability availability;
     MonotonicTime absence_time;
     MonotonicTime deadline;
+    // The last value for ClusterState::absence_seconds. Unset before the term's first update.
+    std::optional<std::chrono::seconds> recorded_absence;
     // The last update that found the disk reachable but in a bad condition.
     std::optional<MonotonicTime> bad_condition_time;
     // The first update that found the disk lost.
@@ -85,6 +87,8 @@ class AvailabilityTracker {
   void detect_mass_outage(MonotonicTime now);
   void detect_partition(MonotonicTime now);
   void classify_disk(const Disk& disk, MonotonicTime now);
+  void inherit_absence(DiskId disk, Entry& entry, MonotonicTime now) const;
+  void record_absence(DiskId disk, Entry& entry, MonotonicTime end_time);
   MonotonicTime get_hold_down_end(const DiskStatus& status, const Entry& entry) const;
   MonotonicTime get_wait_end(const Disk& disk, MonotonicTime absence_time) const;
 

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
-#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -44,7 +43,7 @@ TEST_F(AbsenceWaitTest, RestartedControllersContinueTheWait) {
   ASSERT_FALSE(wait_for_full_copy(40s));
   restart_controllers();
   EXPECT_FALSE(wait_for_full_copy(10s));
-  check_known_failure(wait_for_full_copy(20s), "the start of an absence is only in memory");
+  EXPECT_TRUE(wait_for_full_copy(20s));
 }
 
 TEST_F(AbsenceWaitTest, PowerLossOfTheClusterDoesNotCount) {

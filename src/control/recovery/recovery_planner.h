@@ -4,11 +4,11 @@
 // fences every operation, writes the log, and declines whatever the protocol forbids. The planner
 // owns policy: what to fill, release or move, when, and how fast.
 //
-// A planner lives for one term of leadership and has no durable state but its rate ceilings. It
-// starts when the whole log has been applied, with no fill, directive or lease outstanding under
-// its term, and must discover existing work by scanning the volumes in slices. The core is then
-// busy resuming service, so a planner keeps each event handler O(1) and each timer callback to a
-// few milliseconds.
+// A planner lives for one term of leadership and has no durable state but its rate ceilings and
+// the lengths of absences. It starts when the whole log has been applied, with no fill, directive
+// or lease outstanding under its term, and must discover existing work by scanning the volumes in
+// slices. The core is then busy resuming service, so a planner keeps each event handler O(1) and
+// each timer callback to a few milliseconds.
 
 #include <memory>
 #include <optional>
@@ -125,6 +125,8 @@ class RecoveryContext {
   virtual Epoch send_rate_lease(DiskId source, proto::RateLease lease) = 0;
   // Returns the log index of the record.
   virtual uint64_t record_rate_ceiling(const proto::RateCeilingEntry& ceiling) = 0;
+  // Durably sets the disk's entry in ClusterState::absence_seconds.
+  virtual void record_absence(DiskId disk, std::chrono::seconds absence) = 0;
 };
 
 // Implemented in control/recovery. Events arrive after the state has changed. A handler should only

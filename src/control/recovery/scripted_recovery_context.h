@@ -176,6 +176,9 @@ class ScriptedRecoveryContext : public RecoveryContext {
     return Epoch{statuses[source].rate_lease_number = ++last_number};
   }
   uint64_t record_rate_ceiling(const proto::RateCeilingEntry& /*ceiling*/) override { return 0; }
+  void record_absence(DiskId disk, std::chrono::seconds absence) override {
+    state.absence_seconds[disk] = static_cast<uint64_t>(absence.count());
+  }
 
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("controller");

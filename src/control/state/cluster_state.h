@@ -251,6 +251,8 @@ struct ClusterState {
 
   // By source and target: upper bounds on the rate leases of this and every earlier leader.
   std::map<std::pair<DiskId, DiskId>, proto::RateCeilingEntry> rate_ceilings;
+  // A lower bound on how long the leaders have awaited each disk since the last mass outage.
+  std::map<DiskId, uint64_t> absence_seconds;
 
   // The latest administrative changes, oldest first.
   std::deque<proto::RecordedRequest> recent_requests;

@@ -80,6 +80,7 @@ TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
       entries <record_saved_tail: 5>
       entries <put_deleted_volume_clients <name: 'u' deletion_epoch: 9 client_keys: 'keys'>>
       entries <set_rate_ceiling <source: 1 target: 2 bytes_per_second: 8>>
+      entries <set_absence <disk: 2 seconds: 35>>
       entries <vouch <disks: 0>> entries <record_divergence <volume: 4 disk: 0>>)");
   // The limit 60 for volume 3 on disk 1, as version 0.2.0 writes it.
   ASSERT_TRUE(record.add_entries()->ParseFromString(unhex(std::string("92030608031001183c"))));
@@ -94,6 +95,7 @@ TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
   EXPECT_EQ(state.volumes_with_saved_tail, std::set{VolumeId{5}});
   EXPECT_EQ(state.deleted_volume_clients.at("u").client_keys(), "keys");
   EXPECT_EQ(state.rate_ceilings.at({DiskId{1}, DiskId{2}}).bytes_per_second(), 8);
+  EXPECT_EQ(state.absence_seconds.at(DiskId{2}), 35);
 }
 
 }  // namespace

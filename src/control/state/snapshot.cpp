@@ -146,6 +146,11 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   for (const auto& [flow, ceiling] : state.rate_ceilings) {
     *entries.emplace_back().mutable_set_rate_ceiling() = ceiling;
   }
+  for (const auto& [disk, seconds] : state.absence_seconds) {
+    proto::AbsenceEntry& entry = *entries.emplace_back().mutable_set_absence();
+    entry.set_disk(to_integer(disk));
+    entry.set_seconds(seconds);
+  }
   // These entries precede the volumes, so they erase no copy.
   for (const VolumeId volume : state.diverged_volumes) {
     entries.emplace_back().mutable_record_divergence()->set_volume(to_integer(volume));

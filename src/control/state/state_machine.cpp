@@ -40,6 +40,11 @@ void put_deleted_volume_clients(ClusterState& state, const proto::DeletedVolumeC
   entries[entry.name()] = entry;
 }
 
+void set_absence(ClusterState& state, const proto::AbsenceEntry& entry) {
+  state.absence_seconds.erase(DiskId{entry.disk()});
+  if (entry.seconds() > 0) state.absence_seconds.emplace(DiskId{entry.disk()}, entry.seconds());
+}
+
 void end_membership(Copy& copy, Sequence start_sequence) {
   if (!is_bug_seeded("replaced_member_keeps_coverage")) {
     copy.coverage = copy.coverage.subtract({{start_sequence, kMaxSequence}});
@@ -206,6 +211,9 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       if (ceiling.bytes_per_second() > 0) state_.rate_ceilings.emplace(flow, ceiling);
       break;
     }
+    case Entry::kSetAbsence:
+      set_absence(state_, entry.set_absence());
+      break;
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
