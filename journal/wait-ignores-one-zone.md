@@ -7,6 +7,6 @@ second zone's restart stopped that volume.
 
 **Cause.** `kAwaitedFindingCodes` lacks `volumes_in_one_zone`, and the move to another zone starts later.
 
-**Fix.** None yet.
+**Fix.** The wait includes that finding. `--volumes-only` ignores it, because it can last as long as a zone is down.
 
-**Test.** `test_wait_fails_while_a_volume_has_both_members_in_one_zone` is expected to fail.
+**Test.** `test_wait_fails_while_a_volume_has_both_members_in_one_zone`.

@@ -31,8 +31,6 @@ def test_quarantined_store_is_reported_or_lowers_the_capacity(create_cluster):
                    "the status or the capacity shows the quarantined store", timeout_seconds=5)
 
 
-@known_bug("`status --wait` succeeds while a volume has both members in one zone",
-           is_intermittent=True)
 def test_wait_fails_while_a_volume_has_both_members_in_one_zone(create_cluster):
     cluster = create_cluster("--servers", 4)
     cluster.run("budget", "set", "--server", 0)  # Postpones the move to another zone.
@@ -44,8 +42,9 @@ def test_wait_fails_while_a_volume_has_both_members_in_one_zone(create_cluster):
     cluster.start(*other_zone_servers)
     wait_until(lambda: cluster.get_status()["fleet"]["up_server_count"] == 4, "every server is up")
     result = cluster.run("status", "--wait", 5, "--json", check=False)
-    with check_known_bug():
-        assert result.returncode != 0 or "volumes_in_one_zone" not in result.stdout
+    assert result.returncode != 0 or "volumes_in_one_zone" not in result.stdout
+    cluster.run("budget", "set", "--server", "100M")
+    assert "volumes_in_one_zone" not in cluster.run("status", "--wait", 180, "--json").stdout
 
 
 def start_control_hosts(cluster, hosts, addresses):

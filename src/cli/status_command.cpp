@@ -126,12 +126,14 @@ void print_reasons(const proto::ClusterStatus& status) {
 }
 
 // Says why stopping a server is not known to be safe. Empty if it is.
-std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status) {
+std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status,
+                                           bool needs_two_zones) {
   std::vector<std::string> reasons;
   if (status.volumes().degraded() + status.volumes().unavailable() > 0)
     reasons.push_back(fmt::format("volumes are {}", format_volume_counts(status)));
   for (const proto::Finding& finding : status.findings()) {
-    if (std::ranges::count(kAwaitedFindingCodes, finding.code()) > 0)
+    if (std::ranges::count(kAwaitedFindingCodes, finding.code()) > 0 ||
+        (needs_two_zones && finding.code() == "volumes_in_one_zone"))
       reasons.push_back(finding.message());
   }
   return reasons;
@@ -181,8 +183,9 @@ class StatusCommand : public AdminCommand {
     options.add_duration(
         "--wait", timeout_,
         "Wait this long for every volume, etcd member and controller to be healthy, or fail");
-    options.add_flag("--volumes-only", is_volumes_only_,
-                     "With --wait: ignore etcd members and controllers, as while a zone is down");
+    options.add_flag(
+        "--volumes-only", is_volumes_only_,
+        "With --wait: ignore etcd members, controllers and zones, as while a zone is down");
   }
 
   Result<> execute() override {
@@ -194,7 +197,7 @@ class StatusCommand : public AdminCommand {
       auto reply = call(request);
       RETURN_IF_ERROR(reply);
       const proto::ClusterStatus& status = reply->status();
-      std::vector<std::string> reason_list = list_wait_reasons(status);
+      std::vector<std::string> reason_list = list_wait_reasons(status, !is_volumes_only_);
       if (!is_volumes_only_) add_control_plane_reasons(status, reason_list);
       Duration timeout = timeout_.value_or(0s);
       const std::string_view unconfirmed_state = describe_unconfirmed_state(status, elapsed);
