@@ -8,6 +8,7 @@
 #include "cli/admin_command.h"
 #include "cli/cluster/deployment.h"
 #include "command_line/output.h"
+#include "control/state/snapshot.h"
 #include "rpc/validation.h"
 #include "runtime/file_system.h"
 
@@ -66,9 +67,30 @@ class BackupCommand : public TransferCommand {
       return make_error(ErrorCode::kNotFound, "{} is not a directory", directory.string());
     }
     RETURN_IF_ERROR(transfer_all());
+    RETURN_IF_ERROR(check_same_cluster());
     RETURN_IF_ERROR(replace_file(path_, backup_, /*is_durable=*/true));
     print_result("Wrote");
     return {};
+  }
+
+  // Controllers that have lost their log create a new cluster, and the file is then the only record
+  // of the lost one.
+  Result<> check_same_cluster() const {
+    if (std::error_code ignored; !std::filesystem::is_regular_file(path_, ignored)) return {};
+    const Result<std::string> content = read_file(path_);
+    RETURN_IF_ERROR(content);
+    const auto get_cluster_id = [](const StateMachine& machine) {
+      return machine.get_state().cluster_id;
+    };
+    const Result<uint64_t> previous_id = load_snapshot(*content).map(get_cluster_id);
+    if (!previous_id) return {};
+    const Result<uint64_t> current_id = load_snapshot(backup_).map(get_cluster_id);
+    RETURN_IF_ERROR(current_id);
+    if (*previous_id == *current_id) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is the backup of another cluster ({:016x}, not {:016x}): restore it if "
+                      "the control log was lost, or else move it away",
+                      path_, *previous_id, *current_id);
   }
 
   Result<std::optional<uint64_t>> transfer_chunk(uint64_t offset_bytes) override {

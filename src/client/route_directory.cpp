@@ -156,12 +156,31 @@ void RouteDirectory::start_session() {
   send_timer_->start(Duration::zero());
 }
 
+bool RouteDirectory::accept_cluster(const proto::RouteUpdate& update) {
+  if (!cluster_id_ || subscriptions_.empty()) cluster_id_ = update.cluster_id();
+  return cluster_id_ == update.cluster_id();
+}
+
+void RouteDirectory::refuse_answers(const proto::RouteUpdate& update) {
+  const auto error = make_error(
+      ErrorCode::kFailedPrecondition,
+      "the controllers lead another cluster than that of this client's open volumes: restore "
+      "the control plane, or close those volumes");
+  for (const proto::Route& route : update.routes()) {
+    if (!route.name().empty()) handle_answer(route.name(), error);
+  }
+  for (const std::string& name : update.unknown_names()) handle_answer(name, error);
+  if (update.has_name_page() && is_page_requested_) handle_name_page(error);
+}
+
 void RouteDirectory::handle_frame(Frame& frame) {
   proto::RouteUpdate update;
   if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) {
     return log_event(LogLevel::kWarning, "invalid_route_update", "frame_type={}", frame.type);
   }
+  // A session sends each address once, and disk identifiers are unique across clusters.
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
+  if (!accept_cluster(update)) return refuse_answers(update);
   for (const proto::Route& route : update.routes()) handle_route(route);
   for (const std::string& name : update.unknown_names()) {
     handle_answer(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
@@ -173,6 +192,8 @@ void RouteDirectory::handle_frame(Frame& frame) {
 void RouteDirectory::handle_standby_frame(Frame& frame) {
   proto::RouteUpdate update;
   if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) return;
+  // A standby has no cluster until it has read the log.
+  if (update.routes().empty() || !accept_cluster(update)) return;
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
   for (const proto::Route& route : update.routes()) {
     if (subscriptions_.contains(VolumeId{route.volume()})) handlers_.on_route(route);
@@ -192,13 +213,14 @@ void RouteDirectory::handle_answer(const std::string& name, const Result<proto::
   if (expired_requests_.extract(name).empty()) finish_lookup(name, answer);
 }
 
-void RouteDirectory::handle_name_page(const proto::NamePage& page) {
+void RouteDirectory::handle_name_page(const Result<proto::NamePage>& page) {
   is_page_requested_ = false;
   send_timer_->start(Duration::zero());
   if (std::exchange(is_page_obsolete_, false)) return;
+  if (!page) return finish_listing(tl::unexpected(page.error()));
   std::vector<std::string>& names = listings_.front().names;
-  names.insert(names.end(), page.names().begin(), page.names().end());
-  if (page.names().empty()) finish_listing(std::move(names));
+  names.insert(names.end(), page->names().begin(), page->names().end());
+  if (page->names().empty()) finish_listing(std::move(names));
 }
 
 void RouteDirectory::finish_lookup(const std::string& name, const Result<proto::Route>& result) {

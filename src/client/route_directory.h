@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -50,11 +51,16 @@ class RouteDirectory final : public RouteSource {
   void expire_lookups();
   void send_subscriptions(Channel& channel);
   void start_session();
+  // Whether `update` is from the cluster of the subscribed volumes. Without any, its cluster is
+  // adopted.
+  bool accept_cluster(const proto::RouteUpdate& update);
+  // Fails the lookups and the listing that another cluster has answered.
+  void refuse_answers(const proto::RouteUpdate& update);
   void handle_frame(Frame& frame);
   void handle_standby_frame(Frame& frame);
   void handle_route(const proto::Route& route);
   void handle_answer(const std::string& name, const Result<proto::Route>& answer);
-  void handle_name_page(const proto::NamePage& page);
+  void handle_name_page(const Result<proto::NamePage>& page);
   void finish_lookup(const std::string& name, const Result<proto::Route>& result);
   void finish_listing(Result<std::vector<std::string>> result);
   void mark_changed(VolumeId volume);
@@ -70,6 +76,7 @@ class RouteDirectory final : public RouteSource {
   const Handlers handlers_;
 
   absl::btree_set<VolumeId> subscriptions_;
+  std::optional<uint64_t> cluster_id_;  // Of subscriptions_.
   std::map<std::string, Lookup> lookups_;
   // One for each request of this session whose lookup has timed out. Answers arrive in order.
   std::multiset<std::string> expired_requests_;

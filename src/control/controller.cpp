@@ -155,8 +155,9 @@ class ControllerProcess final : public Controller {
 
   void answer_standby_request(ConnectionId connection, const proto::RouteRequest& request) {
     if (!log_.is_rolled_back() && log_.describe_read_failure().empty()) {
-      connections_.send_message(connection, FrameType::kRouteUpdate,
-                                make_standby_update(runtime_, get_state(), request));
+      proto::RouteUpdate update = make_standby_update(runtime_, get_state(), request);
+      update.set_cluster_id(get_state().cluster_id);
+      connections_.send_message(connection, FrameType::kRouteUpdate, update);
     }
   }
 

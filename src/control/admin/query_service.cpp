@@ -402,8 +402,13 @@ HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status
   HealthEvidence evidence = volume_evidence_;
   evidence.is_starting = presence_.is_starting();
   evidence.is_log_slow = leader_ != nullptr && leader_->context.log.is_slow();
-  evidence.may_replace_lost_cluster = leader_ != nullptr && state_.disks_by_index.empty() &&
-                                      leader_->context.log.get_highest_known_term() > state_.term;
+  if (leader_ != nullptr) {
+    // Servers that have seen a later term do not even register.
+    evidence.may_replace_lost_cluster =
+        (state_.volume_ids.empty() &&
+         leader_->context.log.get_highest_known_term() > state_.term) ||
+        leader_->registrar.count_foreign_servers() >= std::max<size_t>(state_.servers.size(), 1);
+  }
   evidence.are_processes_known = processes_.are_processes_known();
   evidence.has_library_client = processes_.has_library_client();
   evidence.version_refusal = connections_.get_version_refusal();

@@ -209,7 +209,7 @@ void assess_cluster(const HealthEvidence& evidence, proto::ClusterStatus& status
     add_finding(status, kCritical, "no_cluster", "the control log holds no cluster yet");
   } else if (evidence.may_replace_lost_cluster) {
     add_finding(status, kCritical, "no_cluster",
-                "the control log holds an empty cluster, but running servers belong to an earlier "
+                "the control log holds a new cluster, but running servers belong to an earlier "
                 "one: restore a backup");
   } else {
     assess_servers(evidence, status);

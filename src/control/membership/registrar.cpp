@@ -35,6 +35,10 @@ bool is_unmounted(const Disk& disk, const std::string& mount_point) {
          disk.mount_point.starts_with(mount_point == "/" ? mount_point : mount_point + "/");
 }
 
+bool is_foreign_cluster(const ClusterState& state, const proto::Register& registration) {
+  return registration.cluster_id() != 0 && registration.cluster_id() != state.cluster_id;
+}
+
 // Whether several disks that are not lost are recorded for the event loop of `disk`.
 bool is_loop_shared(const ClusterState& state, const Disk& disk) {
   return std::ranges::count(disk.server->disks, disk.loop_index,
@@ -96,7 +100,7 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
     if (copy.heartbeat().disk() == 0 || copy.heartbeat().incarnation() == 0) {
       return make_error(ErrorCode::kInvalidArgument, "the disk or the incarnation is 0");
     }
-    if (registration.cluster_id() != 0 && registration.cluster_id() != state.cluster_id) {
+    if (is_foreign_cluster(state, registration)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the disk belongs to cluster {:016x}, but this is cluster {:016x}",
                         registration.cluster_id(), state.cluster_id);
@@ -116,17 +120,19 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
                          : register_known_disk(connection, copy, *disk);
   }();
   if (result || is_retryable(result.error().code)) return;
-  refuse_registration(connection, registration.description().name(), result.error());
+  refuse_registration(connection, registration, result.error());
 }
 
-void Registrar::refuse_registration(ConnectionId connection, const std::string& name,
+void Registrar::refuse_registration(ConnectionId connection, const proto::Register& registration,
                                     const Error& error) {
+  const std::string& name = registration.description().name();
   waiting_registrations_.erase(connection);
   log_event(LogLevel::kWarning, "registration_refused", "server={} reason=\"{}\"", quote_text(name),
             error.message);
   const MonotonicTime now = context_.runtime.get_time();
   std::erase_if(refusals_, [now](const auto& entry) { return now >= entry.second.expiry_time; });
-  refusals_[name] = {error.message, now + kRefusalLifetime};
+  refusals_[name] = {error.message, now + kRefusalLifetime,
+                     is_foreign_cluster(context_.state, registration)};
   const bool is_fenced = error.code == ErrorCode::kFenced;
   send_reply(connection, is_fenced ? proto::REGISTRATION_FENCED : proto::REGISTRATION_REFUSED,
              error.message);
@@ -138,6 +144,12 @@ std::map<std::string, std::string> Registrar::list_refusals() const {
     if (context_.runtime.get_time() < refusal.expiry_time) reasons[name] = refusal.reason;
   }
   return reasons;
+}
+
+size_t Registrar::count_foreign_servers() const {
+  return std::ranges::count_if(refusals_, [this](const auto& entry) {
+    return entry.second.is_foreign && context_.runtime.get_time() < entry.second.expiry_time;
+  });
 }
 
 void Registrar::retry_registration(ConnectionId connection, const proto::Heartbeat& heartbeat) {

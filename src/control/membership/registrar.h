@@ -46,6 +46,8 @@ class Registrar {
   const std::map<std::string, uint32_t>& get_loop_counts() const { return loop_counts_; }
   // The reason for each server that is being refused, by the name that it gave.
   std::map<std::string, std::string> list_refusals() const;
+  // Of those servers, the ones whose disks belong to another cluster.
+  size_t count_foreign_servers() const;
   // Why each superseded disk is not recorded as lost.
   const std::map<DiskId, std::string>& get_retention_reasons() const { return retention_reasons_; }
 
@@ -54,6 +56,7 @@ class Registrar {
     std::string reason;
     // A server that is still refused repeats its registration before this time.
     MonotonicTime expiry_time{};
+    bool is_foreign = false;  // The disk belongs to another cluster.
   };
 
   Result<> register_known_disk(ConnectionId connection, const proto::ServerMessage& message,
@@ -84,7 +87,8 @@ class Registrar {
   void fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason);
   // Defers the server's registrations until everything queued has been applied.
   void hold_server(const std::string& name);
-  void refuse_registration(ConnectionId connection, const std::string& name, const Error& error);
+  void refuse_registration(ConnectionId connection, const proto::Register& registration,
+                           const Error& error);
   void send_reply(ConnectionId connection, proto::RegistrationOutcome outcome,
                   const std::string& text);
 

@@ -204,6 +204,7 @@ proto::RouteUpdate& RouteService::get_outbox(Session& session) {
 
 void RouteService::flush_outbox(Session& session) {
   if (outbox_.routes().empty() && outbox_.ByteSizeLong() == 0) return;
+  outbox_.set_cluster_id(context_.state.cluster_id);
   context_.connections.send_message(session.connection, FrameType::kRouteUpdate, outbox_);
   outbox_.Clear();
 }
