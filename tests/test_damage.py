@@ -179,3 +179,22 @@ def test_read_error_of_the_kernel_is_repaired(btrfs_file_system, create_cluster)
                "the repair is counted")
     assert {server["state"] for server in cluster.get_servers().values()} == {"up"}
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+
+
+def test_read_that_awaits_a_repair_is_not_reported_as_a_failed_link(create_cluster):
+    cluster = create_cluster("--servers", 3, "--set", "settings.scrub_bytes_per_second=0")
+    volume = cluster.create_volume("disk")
+    data = os.urandom(MIB)
+    cluster.write_volume("disk", data)
+    cluster.kill(volume["buddy"])
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.get_uri("disk"))
+    handle.pwrite(bytes(BLOCK_BYTES), MIB)
+    corrupt_block(get_store(cluster, volume["primary"]), data[:BLOCK_BYTES])
+    handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0)
+
+    def is_repair_awaited():
+        volume = cluster.get_volume("disk")
+        return volume["state"] == "unavailable" and "a repair" in volume["waiting_for"]
+
+    wait_until(is_repair_awaited, "the damage is named as the cause", timeout_seconds=25)

@@ -167,6 +167,12 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
             "that client's link to a member", /*is_recovery_blocked=*/true};
   }
   if (stall == Stall::kClientPath) {
+    // A client complains in the same way about a read that the primary keeps refusing.
+    if (primary.find_damage(volume.id) != nullptr) {
+      return {proto::VOLUME_UNAVAILABLE, "a request waits, and the primary has damaged blocks",
+              "a repair from another copy, or else that client's link to the primary",
+              /*is_recovery_blocked=*/true};
+    }
     return {proto::VOLUME_UNAVAILABLE, "a client gets no answer from the primary",
             "that client's link to the primary, or a buddy that can take over",
             /*is_recovery_blocked=*/true};
