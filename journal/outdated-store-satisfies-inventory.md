@@ -12,6 +12,9 @@ can still exist. `empty-store-satisfies-inventory.md` had added that exception o
 of a disk that a report has shown to be old, which the review could otherwise do up to 0.5 s after the confirmation. A
 store that was replaced before the backup no longer counts by displacing an empty one.
 
+That wait at first applied to the confirmation of names too. The review retires nothing while a server is absent, so it
+never ended. `ForcedConfirmationContinuesWithoutOldMember` showed that.
+
 **Cost.** A server whose only store is outdated needs `--lost`.
 
 ## A copy from after the backup

@@ -66,6 +66,7 @@ Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request,
         describe_disk(state, disk->id));
   }
   RETURN_IF_ERROR(check_expected_servers(state, request, registrar_.get_loop_counts()));
+  RETURN_IF_ERROR(check_old_members_retired());
   RETURN_IF_ERROR(check_reports_recorded());
   log_event(LogLevel::kInfo, "restore_confirmed", "servers={}", state.servers.size());
   entry.mutable_confirm_restore();
@@ -74,18 +75,27 @@ Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request,
   return {};
 }
 
+// Requires that every disk has reported. Only then does the next review retire an old member, whose
+// server then no longer satisfies the inventory.
+Result<> VolumeConfirmer::check_old_members_retired() const {
+  for (const auto& [id, reports] : reports_) {
+    if (!needs_confirmation(id)) continue;
+    const Volume volume = get_latest_volume(id);
+    for (const DiskId member : {volume.primary, volume.buddy}) {
+      if (!reports.is_member_old(volume, member) || context_.get_disk(member).is_lost) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the outdated store of {} is not recorded as lost yet",
+                        describe_disk(context_.state, member));
+    }
+  }
+  return {};
+}
+
 Result<> VolumeConfirmer::check_reports_recorded() const {
   const ClusterState& state = context_.state;
   for (const auto& [id, reports] : reports_) {
     if (!needs_confirmation(id)) continue;
     const Volume volume = get_latest_volume(id);
-    // The next review retires such a disk, whose server then no longer satisfies the inventory.
-    for (const DiskId member : {volume.primary, volume.buddy}) {
-      if (!reports.is_member_old(volume, member) || context_.get_disk(member).is_lost) continue;
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the outdated store of {} is not recorded as lost yet",
-                        describe_disk(state, member));
-    }
     const VolumeId parent{get_pinned_snapshot(volume.get_lineage()).volume()};
     if (parent != VolumeId{} && !state.clones.contains({parent, id})) {
       return make_error(ErrorCode::kFailedPrecondition, "clone '{}' is not recorded yet",

@@ -61,6 +61,7 @@ class VolumeConfirmer {
   void keep_absent_copies(const Volume& reported, Volume& volume) const;
   Result<> check_member(const Volume& volume, DiskId member, bool is_forced) const;
   Result<> check_required_reports(const Volume& volume) const;
+  Result<> check_old_members_retired() const;
   // Confirms what it can, and records what is known of the volumes that remain unconfirmed.
   void review_volumes();
   // Returns a disk whose report is missing, or null.
