@@ -9,7 +9,8 @@ import nbd
 import pytest
 
 from gateways import Gateway
-from harness import KIB, MIB, wait_until
+from harness import KIB, MIB, connect_uri, wait_until
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import run_tool, start_tool
 
 BLOCK = 4 * KIB
@@ -48,15 +49,9 @@ def test_detach_does_not_wait_for_the_limit(cluster):
             run_tool("qemu-io", "-f", "raw", "-c", "write 0 4k", uri)
 
 
-def test_snapshots_share_the_limit_of_their_volume(cluster):
-    rate, duration_seconds = 100, 4
-    cluster.create_volume("disk", "1M", "--iops", rate)
-    names = ["disk"] + [f"disk@day-{index}" for index in range(4)]
-    for name in names[1:]:
-        cluster.run("snapshot", "create", name)
-
-    def count_reads(name):
-        with cluster.connect(name) as handle:
+def count_concurrent_reads(uris, duration_seconds):
+    def count_reads(uri):
+        with connect_uri(uri) as handle:
             read_count = 0
             while time.monotonic() < end_time:
                 handle.pread(BLOCK, 0)
@@ -64,10 +59,31 @@ def test_snapshots_share_the_limit_of_their_volume(cluster):
             return read_count
 
     end_time = time.monotonic() + duration_seconds
-    with ThreadPoolExecutor(len(names)) as executor:
-        read_counts = list(executor.map(count_reads, names))
+    with ThreadPoolExecutor(len(uris)) as executor:
+        return list(executor.map(count_reads, uris))
+
+
+def test_snapshots_share_the_limit_of_their_volume(cluster):
+    rate, duration_seconds = 100, 4
+    cluster.create_volume("disk", "1M", "--iops", rate)
+    names = ["disk"] + [f"disk@day-{index}" for index in range(4)]
+    for name in names[1:]:
+        cluster.run("snapshot", "create", name)
+    read_counts = count_concurrent_reads(list(map(cluster.get_uri, names)), duration_seconds)
     assert min(read_counts) > 0
     assert sum(read_counts) <= 1.15 * rate * duration_seconds
+
+
+@known_bug("each gateway enforces the whole limit by itself", is_intermittent=True)
+def test_snapshot_on_another_gateway_shares_the_limit(cluster):
+    rate, duration_seconds = 20, 4
+    cluster.create_volume("disk", "1M", "--iops", rate)
+    cluster.run("snapshot", "create", "disk@backup")
+    with Gateway(cluster) as gateway:
+        read_counts = count_concurrent_reads(
+            [cluster.get_uri("disk"), gateway.get_uri("disk@backup")], duration_seconds)
+    with check_known_bug():
+        assert sum(read_counts) <= 1.15 * rate * duration_seconds
 
 
 def test_limit_of_the_parent_does_not_apply_to_a_clone(cluster):
