@@ -52,7 +52,8 @@ Result<uint32_t> parse_count(const FieldDescriptor& field, const std::string& te
     if (error == std::errc() && end == text.data() + text.size()) return value;
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "invalid value '{}': expected a whole number from 0 to {}", text, kMaximum);
+                    "invalid value '{}': expected a whole number{} within the setting's range",
+                    text, is_duration(field) ? " of seconds" : "");
 }
 
 Result<> parse_field(const FieldDescriptor& field, const std::string& text,

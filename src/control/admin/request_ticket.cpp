@@ -101,7 +101,8 @@ Result<> check_ticket(const ClusterState& state, const proto::AdminRequest& requ
   for (const proto::RecordedRequest& record : state.recent_requests) {
     if (record.id() == request.request_id()) {
       return make_error(static_cast<ErrorCode>(record.error_code()),
-                        "an earlier attempt of the request was refused");
+                        "an earlier attempt of the request was refused, and its reply was lost; "
+                        "repeat the command to get the reason");
     }
     if (record.ticket_number() > ticket.number() && subjects.contains(record.subject())) {
       return make_error(ErrorCode::kFailedPrecondition, "a later request has changed {}",

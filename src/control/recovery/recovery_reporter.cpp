@@ -180,9 +180,10 @@ void RecoveryReporter::describe_recovery(proto::ClusterStatus& status) const {
     add_finding(status, proto::VERDICT_WARNING, "recopy_paused",
                 "a budget of 0 has paused re-copy");
   if (const size_t count = executor_.get_waiting_count(WaitReason::kNoSpace); count > 0) {
-    add_finding(
-        status, proto::VERDICT_WARNING, "recovery_lacks_space",
-        fmt::format("{} volumes wait for space above the free-space floor: add servers", count));
+    add_finding(status, proto::VERDICT_WARNING, "recovery_lacks_space",
+                fmt::format("{} volumes wait for a working server with space above its free-space "
+                            "floor: start, repair, activate or add servers",
+                            count));
   }
   std::vector<std::string> limited_servers;
   for (const auto* disk : inputs_.context.get_state().disks_by_index) {

@@ -89,8 +89,8 @@ void ExportOpener::open_export(Request request) {
     if (!is_valid_tag(record.tag)) {
       return request.callback(
           make_error(ErrorCode::kInvalidArgument,
-                     "invalid tag {:?}: expected 1 to {} printable ASCII characters", record.tag,
-                     kMaxTagBytes));
+                     "invalid tag {:?}: expected 1 to {} printable ASCII characters without spaces",
+                     record.tag, kMaxTagBytes));
     }
     // Its client would get the volume's current data instead of a snapshot's.
     if (is_snapshot_path(record.tag) && !is_snapshot_path(record.volume_name)) {
