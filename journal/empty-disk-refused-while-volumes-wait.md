@@ -6,7 +6,7 @@ the third server's volumes had no buddy until the other one returned.
 **Cause.** Admitting a disk and recording its predecessor as lost were one step. The predecessor might hold a last copy, and its loss
 would also let a restarted partner continue without a vouch.
 
-**Fix.** The steps are separate. While a member's request for a buddy finds no disk, the new disk is admitted, and the predecessor stays an
+**Attempt, undone.** The steps are separate. While a member's request for a buddy finds no disk, the new disk is admitted, and the predecessor stays an
 absent disk of the same event loop. The unchanged `check_no_last_copy` later retires whichever of the two is absent. The control log needs
 no new record, because a disk is superseded if it is absent while another one of its loop is heard. Either may move to another loop, so
 that both can run.
@@ -15,7 +15,8 @@ that both can run.
 copies offline, so it should get data only if nothing else can. Recording the predecessor as lost and relying on its return: that
 releases its restarted partners.
 
-**Limits.** A disk whose file system is not mounted is still refused, and so is this admission during an unconfirmed restore. A backup
-that lists a superseded disk makes a restore wait for it like for any absent disk.
+**Why it was undone.** The model that tested the change combined it with restores. With a backup from before the admission, only the
+lost log knew that the predecessor was still needed: `control confirm` accepted the new disk, and two volumes vanished under a healthy
+verdict. A backup from after it could not be confirmed without removing the running server. The refusal is the lesser bug.
 
-**Tests.** `test_empty_disk_ends_the_stall_of_a_volume_without_a_buddy`, with and without the predecessor's return, and `SupersededDiskTest`.
+**Test.** `test_empty_disk_ends_the_stall_of_a_volume_without_a_buddy` is expected to fail.

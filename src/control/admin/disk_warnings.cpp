@@ -214,10 +214,6 @@ void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status)
     warnings.push_back(fmt::format("server {} is refused: {}", quote_text(name), reason));
   }
   add_warnings("server_refused", warnings, status);
-  warnings.clear();
-  for (const auto& [disk, reason] : registrar.get_retention_reasons())
-    warnings.push_back(fmt::format("on its previous disk {:016x}, {}", disk, reason));
-  add_warnings("previous_disk_needed", warnings, status);
 }
 
 }  // namespace buddy

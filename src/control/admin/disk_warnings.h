@@ -21,8 +21,7 @@ void describe_blocked_volumes(proto::ClusterStatus& status);
 // headroom for a volume's next snapshot, and for volumes whose snapshots prevent a rebuild.
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                              proto::ClusterStatus& status);
-// Adds a warning for each of the first few servers whose registration is being refused, and
-// for each superseded disk that is still needed.
+// Adds a warning for each of the first few servers whose registration is being refused.
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status);
 
 }  // namespace buddy

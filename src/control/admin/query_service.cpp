@@ -299,7 +299,6 @@ std::string_view QueryService::get_server_state(const ServerRecord& server) cons
   if (server.mode == proto::MODE_REMOVED) return "removed";
   for (const DiskId id : server.disks) {
     const Disk& disk = *state_.disks.find(id);
-    if (monitor_.is_superseded(disk)) continue;
     const auto name = get_condition_name(presence_.get_presence(disk), monitor_.get_status(disk));
     if (name != "up") return name;
   }
@@ -313,13 +312,10 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
   summary.set_rack(server.rack);
   summary.set_mode(server.mode);
   summary.set_state(std::string(get_server_state(server)));
+  summary.set_disk_count(static_cast<uint32_t>(server.disks.size()));
   for (const DiskId id : server.disks) {
     const Disk& disk = *state_.disks.find(id);
     const DiskStatus& status = monitor_.get_status(disk);
-    // A drain waits for the copies of a superseded disk too.
-    summary.set_copy_count(summary.copy_count() + disk.volumes.size());
-    if (monitor_.is_superseded(disk)) continue;
-    summary.set_disk_count(summary.disk_count() + 1);
     if (disk.loop_index == 0) summary.set_address(disk.address);
     summary.add_fill_addresses(disk.fill_address);
     const std::string* version = leader_ != nullptr ? leader_->traffic.find_version(id) : nullptr;
@@ -330,6 +326,7 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
     summary.set_capacity_bytes(summary.capacity_bytes() + disk.capacity_bytes);
     summary.set_reserved_bytes(summary.reserved_bytes() + disk.reserved_bytes);
     summary.set_used_bytes(summary.used_bytes() + status.used_bytes);
+    summary.set_copy_count(summary.copy_count() + disk.volumes.size());
     summary.set_primary_count(summary.primary_count() + disk.primary_count);
   }
   return summary;
@@ -368,7 +365,6 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
   describe_restarts(state_, status);
-  describe_blocked_volumes(status);
 
   if (leader_ != nullptr) {
     *status.mutable_control() = leader_->context.counts;
@@ -444,12 +440,11 @@ void QueryService::count_versions(proto::ClusterStatus& status) const {
     ++counts[{process.role(), process.version()}];
   }
   for (const auto& [name, server] : state_.servers) {
-    const auto disk = std::ranges::find_if(server.disks, [this](DiskId id) {
-      return monitor_.get_status(*state_.disks.find(id)).is_reachable;
-    });
-    if (disk == server.disks.end()) continue;
+    if (server.disks.empty() ||
+        !monitor_.get_status(*state_.disks.find(server.disks[0])).is_reachable)
+      continue;
     const std::string* version =
-        leader_ != nullptr ? leader_->traffic.find_version(*disk) : nullptr;
+        leader_ != nullptr ? leader_->traffic.find_version(server.disks[0]) : nullptr;
     ++counts[{"server", version != nullptr ? std::string_view(*version) : "unknown"}];
   }
   for (const auto& [key, count] : counts) {
@@ -507,7 +502,6 @@ proto::GroupSummary QueryService::describe_fleet() const {
     for (const DiskId id : server.disks) {
       const Disk& disk = *state_.disks.find(id);
       const DiskStatus& status = monitor_.get_status(disk);
-      if (monitor_.is_superseded(disk)) continue;
       is_up = is_up && monitor_.is_alive(disk);
       group.set_capacity_bytes(group.capacity_bytes() + disk.capacity_bytes);
       group.set_reserved_bytes(group.reserved_bytes() + disk.reserved_bytes);

@@ -82,15 +82,6 @@ bool GrantTable::is_idle(VolumeId volume, Epoch epoch) const {
   return entry != nullptr && entry->grant.epoch == epoch && entry->grant.is_idle;
 }
 
-void GrantTable::record_missing_candidate(VolumeId volume) {
-  entries_[volume].lacks_candidate = true;
-  missing_candidate_time_ = runtime_.get_time();
-}
-
-bool GrantTable::is_candidate_needed(Duration max_age) const {
-  return runtime_.get_time() < missing_candidate_time_ + max_age;
-}
-
 bool GrantTable::lacks_candidate(VolumeId volume) const {
   const Entry* entry = find_entry(volume);
   return entry != nullptr && entry->lacks_candidate;

@@ -63,10 +63,8 @@ class GrantTable {
   bool is_idle(VolumeId volume, Epoch epoch) const;
 
   // A request for a new buddy found no disk. The volume's next grant clears this.
-  void record_missing_candidate(VolumeId volume);
+  void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }
   bool lacks_candidate(VolumeId volume) const;
-  // Whether any volume's request has found no disk within `max_age`.
-  bool is_candidate_needed(Duration max_age) const;
 
   // The grants that made `disk` an empty buddy, in the latest series of such grants.
   uint32_t get_empty_buddy_count(DiskId disk) const;
@@ -90,7 +88,6 @@ class GrantTable {
   const ClusterState& state_;
   boost::unordered_flat_map<VolumeId, Entry> entries_;
   Epoch last_epoch_{};
-  MonotonicTime missing_candidate_time_ = MonotonicTime::min();
   // By Disk::index: the grants through this epoch are revoked.
   std::vector<Epoch> revoked_epochs_;
   boost::unordered_flat_map<DiskId, uint32_t> empty_buddy_counts_;

@@ -152,14 +152,6 @@ bool HeartbeatMonitor::has_silent_zone() const {
   });
 }
 
-bool HeartbeatMonitor::is_superseded(const Disk& disk) const {
-  if (disk.is_lost || get_status(disk).is_reachable) return false;
-  return std::ranges::any_of(disk.server->disks, [&](DiskId id) {
-    const Disk& other = *state_.disks.find(id);
-    return other.loop_index == disk.loop_index && get_status(other).is_reachable;
-  });
-}
-
 bool HeartbeatMonitor::is_alive(const Disk& disk) const {
   const DiskStatus& status = get_status(disk);
   return status.is_reachable && !status.has_failed();

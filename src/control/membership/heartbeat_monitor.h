@@ -66,8 +66,6 @@ class HeartbeatMonitor {
   }
   // Reachable, and able to hold a role.
   bool is_alive(const Disk& disk) const;
-  // Absent and not lost, while its event loop runs with another disk.
-  bool is_superseded(const Disk& disk) const;
   // The time until the disk's next heartbeat is overdue, or 0 if it is. That alone is too weak to
   // act on, but it corroborates the report of a member.
   Duration get_remaining_heartbeat_time(const Disk& disk) const;

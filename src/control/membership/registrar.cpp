@@ -5,7 +5,6 @@
 #include "control/membership/last_copy_check.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/snapshot.h"
-#include "rpc/timing.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -14,8 +13,6 @@ namespace {
 // A refused server registers again every second.
 constexpr Duration kRefusalLifetime = 3s;
 constexpr Duration kSurplusCheckInterval = 1s;
-// A member without a buddy repeats its report within this time.
-constexpr Duration kMissingCandidateLifetime = 2 * kReportRepeatInterval;
 
 // The registration stays pending without a reply, and is reconsidered at the next heartbeat.
 auto make_deferral() {
@@ -37,12 +34,6 @@ bool is_unmounted(const Disk& disk, const std::string& mount_point) {
 
 bool is_foreign_cluster(const ClusterState& state, const proto::Register& registration) {
   return registration.cluster_id() != 0 && registration.cluster_id() != state.cluster_id;
-}
-
-// Whether several disks that are not lost are recorded for the event loop of `disk`.
-bool is_loop_shared(const ClusterState& state, const Disk& disk) {
-  return std::ranges::count(disk.server->disks, disk.loop_index,
-                            [&](DiskId id) { return state.disks.find(id)->loop_index; }) > 1;
 }
 
 // Whether a later disk has served the event loop of `disk`, other than as an empty start.
@@ -172,9 +163,7 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const proto::ServerDescription& description = message.registration().description();
   const HeartbeatMonitor::Entry& entry = context_.monitor.get_entry(disk);
-  // Two disks of one event loop can run together only if one of them moves to another loop.
-  if (description.name() != disk.server->name ||
-      (description.loop_index() != disk.loop_index && !is_loop_shared(context_.state, disk))) {
+  if (description.name() != disk.server->name || description.loop_index() != disk.loop_index) {
     return make_foreign_disk_error(disk);
   }
   if (heartbeat.incarnation() == disk.incarnation) {
@@ -271,7 +260,6 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
   bool is_previous_store = false;
   if (server != context_.state.servers.end()) {
     is_removed_since_restore = server->second.removal_term > context_.state.restored_term;
-    std::vector<const Disk*> replaced_disks;
     for (const DiskId id : server->second.disks) {
       const Disk& old_disk = context_.get_disk(id);
       if (old_disk.loop_index != description.loop_index()) continue;
@@ -286,25 +274,16 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
                           "that and restart the server, or remove the server to give up that disk",
                           quote_text(description.mount_point()), quote_text(old_disk.mount_point));
       }
-      Result<> is_redundant = check_no_last_copy(
+      RETURN_IF_ERROR(check_no_last_copy(
           context_, server->second, {&id, 1}, /*is_replacement=*/true,
           "start it with its previous disk or wait for their other copies; a forced removal "
-          "discards its copies");
-      if (!is_redundant) {
-        // An unconfirmed restore's inventory must not count this disk in place of its predecessor.
-        if (context_.state.is_restore_unconfirmed ||
-            !context_.grants.is_candidate_needed(kMissingCandidateLifetime)) {
-          return is_redundant;
-        }
-        continue;
-      }
+          "discards its copies"));
       const Disk* known_disk = context_.state.disks.find(DiskId{message.heartbeat().disk()});
       is_previous_store = known_disk != nullptr && !known_disk->is_placeholder &&
                           (!has_started_empty(context_.state, old_disk) ||
                            has_successor(context_.state, *known_disk));
-      replaced_disks.push_back(&old_disk);
+      retire_disk(old_disk, {}, "another disk has registered under its name");
     }
-    for (const Disk* disk : replaced_disks) retire_replaced_disk(*disk);
     if (server->second.mode == proto::MODE_REMOVED) {
       set_server_mode(server->second, proto::MODE_ACTIVE, {});
     }
@@ -420,18 +399,13 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
 }
 
 void Registrar::retire_surplus_disks() {
-  retention_reasons_.clear();
   std::erase_if(surplus_check_names_, [this](const std::string& name) {
     const uint32_t loop_count = loop_counts_.at(name);
     const ServerRecord& server = context_.state.servers.at(name);
     bool has_surplus_disk = false;
     for (const DiskId id : server.disks) {
       const Disk& disk = context_.get_disk(id);
-      if (loop_count == 0 || disk.loop_index < loop_count) {
-        has_surplus_disk |= is_loop_shared(context_.state, disk);
-        if (context_.monitor.is_superseded(disk)) retire_superseded_disk(disk);
-        continue;
-      }
+      if (loop_count == 0 || disk.loop_index < loop_count) continue;
       has_surplus_disk = true;
       if (!context_.monitor.get_status(disk).is_reachable && !context_.has_pending_change(disk) &&
           check_no_last_copy(context_, server, {&id, 1}, /*is_replacement=*/false, "")) {
@@ -441,27 +415,6 @@ void Registrar::retire_surplus_disks() {
     return !has_surplus_disk;
   });
   if (!surplus_check_names_.empty()) surplus_timer_->start(kSurplusCheckInterval);
-}
-
-void Registrar::retire_superseded_disk(const Disk& disk) {
-  const ClusterState& state = context_.state;
-  if (context_.has_pending_change(disk)) return;
-  const auto is_unconfirmed = [&](VolumeId id) { return state.volumes.find(id)->is_unconfirmed; };
-  if (state.is_restore_unconfirmed || std::ranges::any_of(disk.volumes, is_unconfirmed)) {
-    retention_reasons_[disk.id] = fmt::format(
-        "server {} may hold copies that the backup lacks; start it with that disk, or remove it",
-        disk.server->name);
-    return;
-  }
-  const Result<> is_redundant =
-      check_no_last_copy(context_, *disk.server, {&disk.id, 1}, /*is_replacement=*/true,
-                         "start it with that disk or wait for their other copies");
-  if (is_redundant) return retire_replaced_disk(disk);
-  retention_reasons_[disk.id] = is_redundant.error().message;
-}
-
-void Registrar::retire_replaced_disk(const Disk& disk) {
-  retire_disk(disk, {}, "another disk has registered under its name");
 }
 
 void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {

@@ -3,10 +3,6 @@
 // Admits disks, and records old, replaced and removed ones as lost. A lost disk that returns
 // unchanged is admitted again, with the copies that are still needed.
 //
-// A disk whose predecessor may hold a last copy is admitted only while a volume lacks a buddy,
-// because the predecessor's return takes that disk's copies offline. The predecessor then stays
-// recorded as an absent disk of the same event loop, until it holds no last copy.
-//
 // A new process is recorded in the log before it is accepted. From the moment that its record is
 // queued, its predecessor has no session, and the grants and fills that name the disk are void.
 // Commits that were queued earlier are applied first, and their positions already count.
@@ -48,8 +44,6 @@ class Registrar {
   std::map<std::string, std::string> list_refusals() const;
   // Of those servers, the ones whose disks belong to another cluster.
   size_t count_foreign_servers() const;
-  // Why each superseded disk is not recorded as lost.
-  const std::map<DiskId, std::string>& get_retention_reasons() const { return retention_reasons_; }
 
  private:
   struct Refusal {
@@ -77,11 +71,9 @@ class Registrar {
   void record_process(ConnectionId connection, const proto::ServerMessage& message,
                       bool is_empty_start = false);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
-  // Records as lost the superseded disks, and those of event loops that their server no longer has.
-  // One that may hold a last copy stays absent, and is checked again.
+  // Records as lost the disks of event loops that their server no longer has. One that may hold a
+  // last copy stays absent, and is checked again.
   void retire_surplus_disks();
-  void retire_superseded_disk(const Disk& disk);
-  void retire_replaced_disk(const Disk& disk);
   // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
   // The session's process, which may only have been cut off, is then told to reopen its store.
   void fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason);
@@ -108,9 +100,8 @@ class Registrar {
   std::set<DiskId> queued_placeholders_;
   // Of each server's last accepted process.
   std::map<std::string, uint32_t> loop_counts_;
-  // The servers that may have more disks than event loops.
+  // The servers that may have a disk whose loop_index is beyond their loop count.
   std::set<std::string> surplus_check_names_;
-  std::map<DiskId, std::string> retention_reasons_;
   std::unique_ptr<Timer> surplus_timer_;
 };
 

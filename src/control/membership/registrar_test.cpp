@@ -15,17 +15,6 @@ class RegistrationTest : public testing::Test, public SingleVolumeCluster {
     return server.reply.value_or(proto::RegisterReply()).outcome();
   }
 
-  // Registers `disk` as loop 1 of the buddy's server.
-  proto::RegistrationOutcome start_second_loop(DiskId disk) {
-    FakeServer& second_loop = add_server("zone-0");
-    second_loop.stop();
-    second_loop.description = buddy.description;
-    second_loop.description.set_loop_count(2);
-    second_loop.description.set_loop_index(1);
-    second_loop.heartbeat.set_disk(to_integer(disk));
-    return restart(second_loop, 0);
-  }
-
   bool is_lost(DiskId disk) { return get_state().disks.find(disk)->is_lost; }
 };
 
@@ -87,55 +76,6 @@ TEST_F(RegistrationTest, NewDiskDoesNotRetireTheLastCopy) {
   EXPECT_FALSE(is_lost(last_copy));
 }
 
-// A volume lacks a buddy, while a server whose previous disk has the last copy of "v0" has a new
-// one.
-class SupersededDiskTest : public RegistrationTest {
- protected:
-  void SetUp() override {
-    primary.stop();
-    buddy.stop();
-    world.run_for(1s);
-    create_volumes("w", 1);
-    buddy.format_disk();
-    ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_REFUSED);
-    const Volume& waiting_volume = get_volume("w0");
-    FakeServer& survivor = get_server(waiting_volume.primary);
-    for (FakeServer& server : servers) {
-      if (&server != &survivor) server.stop();
-    }
-    world.run_for(1s);
-    send(survivor, "partner_requests <volume: {} known_epoch: {} attempt: 1000 {}>",
-         waiting_volume.id, waiting_volume.epoch, kUnreachablePartner);
-    ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
-    world.run_for(3s);
-  }
-
-  const DiskId old_disk = buddy.get_disk();
-};
-
-TEST_F(SupersededDiskTest, IsLostOnlyOnceItsRestartedPartnerIsVouchedFor) {
-  replace_leader();
-  world.run_for(3s);
-  EXPECT_THAT(call("get_status <>").status().warnings(),
-              testing::Contains(testing::HasSubstr("on its previous disk")));
-  ASSERT_EQ(restart(primary, 0), proto::REGISTRATION_ACCEPTED);
-  world.run_for(3s);
-  EXPECT_FALSE(is_lost(old_disk));
-  proto::AdminRequest request;
-  *request.mutable_vouch_for_disks() = call("list_waiting_disks <>").waiting_disks();
-  ASSERT_EQ(call(request).error_message(), "");
-  world.run_for(3s);
-  EXPECT_TRUE(is_lost(old_disk));
-  EXPECT_FALSE(is_lost(buddy.get_disk()));
-}
-
-TEST_F(SupersededDiskTest, ReturnsAsFurtherLoop) {
-  EXPECT_EQ(start_second_loop(old_disk), proto::REGISTRATION_ACCEPTED);
-  world.run_for(3s);
-  EXPECT_TRUE(get_volume().is_complete(old_disk));
-  EXPECT_FALSE(is_lost(buddy.get_disk()));
-}
-
 TEST_F(RegistrationTest, RefusesNewDiskAboveTheRecordedMountPoint) {
   buddy.description.set_mount_point("/srv/disk1");
   ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
@@ -181,7 +121,13 @@ TEST_F(RegistrationTest, LostDiskReturnsAsFurtherLoopBesideItsReplacement) {
   const DiskId old_disk = buddy.get_disk();
   buddy.format_disk();
   ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
-  EXPECT_EQ(start_second_loop(old_disk), proto::REGISTRATION_ACCEPTED);
+  FakeServer& second_loop = add_server("zone-0");
+  second_loop.stop();
+  second_loop.description = buddy.description;
+  second_loop.description.set_loop_count(2);
+  second_loop.description.set_loop_index(1);
+  second_loop.heartbeat.set_disk(to_integer(old_disk));
+  EXPECT_EQ(restart(second_loop, 0), proto::REGISTRATION_ACCEPTED);
   EXPECT_TRUE(get_volume().is_complete(old_disk));
   EXPECT_FALSE(is_lost(buddy.get_disk()));
 }

@@ -58,12 +58,9 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
   const auto has_missing_loop = [&](const ServerRecord& server) {
     const auto loop_count = loop_counts.find(server.name);
     if (server.disks.empty() || loop_count == loop_counts.end()) return false;
-    std::set<uint32_t> loop_indexes;
-    for (const DiskId id : server.disks) {
-      const uint32_t index = state.disks.find(id)->loop_index;
-      if (index < loop_count->second) loop_indexes.insert(index);
-    }
-    return loop_indexes.size() < loop_count->second;
+    return std::ranges::count_if(server.disks, [&](DiskId id) {
+             return state.disks.find(id)->loop_index < loop_count->second;
+           }) < loop_count->second;
   };
   std::vector<std::string> missing_names;
   for (const std::string& name : request.expected_servers()) {

@@ -124,7 +124,7 @@ void admit_empty_disks(SimulatedCluster& cluster) {
   for (const proto::Finding& finding : reply->status().findings()) {
     if (finding.code() == "truncated_copies_wait" && is_force_needed)
       return vouch_for_intact_disks(cluster);
-    if ((finding.code() == "server_refused" || finding.code() == "previous_disk_needed") &&
+    if (finding.code() == "server_refused" &&
         finding.message().find(kVouchAdvice) != std::string::npos)
       return vouch_for_intact_disks(cluster);
   }
