@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import wait_until
+from harness import is_stopped, wait_until
 from private_network import NAMESPACE_DIRECTORY
 
 PROGRESS_TIMEOUT_SECONDS = 15
@@ -52,6 +52,9 @@ def pause_recorders(recorders):
     for recorder in recorders:
         os.killpg(recorder.pid, signal.SIGSTOP)
     try:
+        # One thread takes the signal, and the others record replies until it has been scheduled.
+        wait_until(lambda: all(is_stopped(recorder.pid) for recorder in recorders),
+                   "the recorders have stopped")
         yield
     finally:
         for recorder in recorders:
