@@ -7,4 +7,6 @@ batch had been erased, and no finding reported it.
 
 **Cause.** The records' blocks are holes until their first write, and that write is omitted without space.
 
-**Test.** `test_write_to_a_full_file_system_has_an_intent_record` is an expected failure.
+**Fix.** Opening a store allocates those blocks. That fails only for an earlier release's store whose file system is already full.
+
+**Test.** `test_write_to_a_full_file_system_has_an_intent_record`.

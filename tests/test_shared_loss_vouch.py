@@ -1,7 +1,6 @@
 """The forced vouch for two truncated members keeps the writes that either still holds."""
 
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, get_store
 from test_store_damage import (NEW_BLOCK, OLD_BLOCK, is_sealed, is_truncation_reported,
                                zero_log_from_batch)
@@ -10,8 +9,6 @@ from timed_export import TimedExport
 LAST_BLOCK = b"l" * BLOCK_BYTES
 
 
-@known_bug("the vouched primary replaces a running buddy that refuses its shorter log",
-           is_intermittent=True)
 def test_forced_vouch_keeps_the_longer_log_of_a_running_buddy(create_cluster):
     cluster = create_cluster("--servers", 3, "--capacity", "1G")
     volume = cluster.create_volume("disk")
@@ -39,5 +36,4 @@ def test_forced_vouch_keeps_the_longer_log_of_a_running_buddy(create_cluster):
 
     wait_until(vouch_and_check, "the volume serves")
     data = export.read_data(0, BLOCK_BYTES)
-    with check_known_bug():
-        assert data == NEW_BLOCK
+    assert data == NEW_BLOCK

@@ -191,8 +191,13 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   // A restore can leave a member without a recorded copy. Only its partner may propose.
   if (volume.find_copy(sender.id) == nullptr) return tl::unexpected(kMaxWaitRetryDelay);
   MemberReport report{.pair = decode_report(request)};
+  const Disk& other = context_.get_disk(volume.get_other_member(sender.id));
+  // No vouch gives up the writes that a running partner has shown to exist.
+  const bool has_partner_later_log = report.pair.is_log_refused &&
+                                     context_.monitor.is_alive(other) &&
+                                     other.find_damage(volume.id) == nullptr;
   // Only the partner's log tells whether a damaged entry was committed.
-  if (sender.is_vouched_for(volume) &&
+  if (sender.is_vouched_for(volume) && !has_partner_later_log &&
       (!report.pair.has_damaged_tail || is_bug_seeded("vouch_covers_damaged_tail")))
     report.pair.is_restarted = false;
   const Duration load_delay = kWaitRetryDelayPerVolume * static_cast<int64_t>(reports_.size());
@@ -205,7 +210,6 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     return tl::unexpected(wait_delay);
   }
 
-  const Disk& other = context_.get_disk(volume.get_other_member(sender.id));
   // The loss of the partner does not bring back what the sender's recovery has dropped.
   if (other.is_lost && report.pair.is_restarted && sender.is_truncated(volume))
     return tl::unexpected(kMaxWaitRetryDelay);
