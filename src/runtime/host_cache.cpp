@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "common/log.h"
@@ -37,13 +38,22 @@ class HostCache {
     Entry& entry = entries_[name.host];
     const bool is_awaited = callback && entry.addresses.empty();
     if (is_awaited) entry.waiters.emplace_back(name.port, callback);
-    if (!entry.is_lookup_pending && (is_awaited || Clock::now() >= entry.refresh_time)) {
-      entry.is_lookup_pending = true;
-      queued_hosts_.push_back(name.host);
-      start_thread();
-    }
+    entries_by_port_[name.port].insert(&entry);
+    if (is_awaited || Clock::now() >= entry.refresh_time) start_lookup(name.host);
     if (entry.addresses.empty()) return std::nullopt;
     return apply_port(entry.addresses, name.port);
+  }
+
+  bool is_reassigned(const HostAndPort& name, const SocketAddress& address) {
+    const std::lock_guard lock(mutex_);
+    const Entry& entry = entries_[name.host];
+    if (std::ranges::none_of(entries_by_port_[name.port], [&](const Entry* other) {
+          return other != &entry && other->has_address(address);
+        })) {
+      return false;
+    }
+    if (Clock::now() >= entry.refresh_time) start_lookup(name.host);
+    return !entry.has_address(address);
   }
 
   void add_hint(const std::string& host, std::vector<SocketAddress> addresses) {
@@ -60,6 +70,10 @@ class HostCache {
 
  private:
   struct Entry {
+    bool has_address(const SocketAddress& address) const {
+      return std::ranges::any_of(addresses, std::bind_front(have_same_host, std::cref(address)));
+    }
+
     std::vector<SocketAddress> addresses;
     bool is_resolved = false;  // `addresses` is from a lookup, not from a hint.
     bool is_lookup_pending = false;
@@ -67,7 +81,9 @@ class HostCache {
     std::vector<std::pair<uint16_t, Callback>> waiters;  // With their ports.
   };
 
-  void start_thread() {
+  void start_lookup(const std::string& host) {
+    if (std::exchange(entries_[host].is_lookup_pending, true)) return;
+    queued_hosts_.push_back(host);
     if (thread_count_ == kMaxThreadCount) return;
     ++thread_count_;
     // Detached, because getaddrinfo cannot be cancelled and must not delay a shutdown.
@@ -118,6 +134,7 @@ class HostCache {
 
   std::mutex mutex_;
   std::map<std::string, Entry> entries_;
+  std::map<uint16_t, std::set<const Entry*>> entries_by_port_;
   std::deque<std::string> queued_hosts_;
   size_t thread_count_ = 0;
 };
@@ -152,6 +169,11 @@ void add_address_hint(const std::string& address, const std::string& ip_address)
 void demote_cached_address(const std::string& address, const SocketAddress& resolved) {
   if (!has_host_name(address)) return;
   get_host_cache().demote_address(parse_host_and_port(address).value().host, resolved);
+}
+
+bool is_address_reassigned(const std::string& address, const SocketAddress& resolved) {
+  return has_host_name(address) &&
+         get_host_cache().is_reassigned(parse_host_and_port(address).value(), resolved);
 }
 
 std::string find_address_hint(const std::string& address) {

@@ -26,6 +26,12 @@ void add_address_hint(const std::string& address, const std::string& ip_address)
 // before it was established. Later resolutions list it last, so that a retry starts with another.
 void demote_cached_address(const std::string& address, const SocketAddress& resolved);
 
+// Whether `resolved`, to which a connection for `address` was made, has passed from the host name
+// in `address` to another that this process uses with the same port. The connection then leads to
+// the wrong process. A changed DNS record alone does not count, because it may be the one in error.
+// Call it repeatedly: it refreshes the name only while another name has `resolved`.
+bool is_address_reassigned(const std::string& address, const SocketAddress& resolved);
+
 // An IP address by which other machines can reach the host name in `address`. Empty if `address`
 // has no host name, or the name is not yet known or has only loopback addresses.
 std::string find_address_hint(const std::string& address);

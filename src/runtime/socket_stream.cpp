@@ -24,6 +24,8 @@ constexpr int kUnixSendBufferBytes = kMiB;
 // A last resort that frees connections to vanished hosts. The protocols notice much sooner.
 constexpr int kUnresponsiveTimeoutSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 20;
+// Of an outgoing connection to a host name; see is_address_reassigned.
+constexpr Duration kAddressCheckInterval = 2s;
 // A destination of this size ends the multishot receive, which would fill the pool with its bytes.
 constexpr size_t kMinDirectReceiveBytes = 64 * kKiB;
 // The multishot receive resumes after this many receives without a destination.
@@ -139,6 +141,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     if (std::exchange(state_, State::kClosed) == State::kClosed) return;
     send_timer_->stop();
+    if (address_timer_) address_timer_->stop();
     // Ends a multishot receive even if the cancellation arrives while the kernel is running it.
     if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
     for (RingOperation* operation : {&connect_, &first_poll_, &receive_, &send_})
@@ -170,8 +173,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
       set_socket_option(socket_.get(), IPPROTO_IP, IP_TOS, kLowerEffortTrafficClass);
       set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_TCLASS, kLowerEffortTrafficClass);
     }
+    if (has_host_name(peer_name_)) {
+      address_timer_ = context_.timers.create_timer([this] { check_address(); });
+      address_timer_->start(kAddressCheckInterval);
+    }
     start_receiving();
     prepare_send();
+  }
+
+  void check_address() {
+    const SocketAddress& address = addresses_[address_index_];
+    if (!is_address_reassigned(peer_name_, address)) {
+      return address_timer_->start(kAddressCheckInterval);
+    }
+    fail({ErrorCode::kUnavailable,
+          fmt::format("{} no longer has the address {}", peer_name_, format_ip_address(address))});
   }
 
   bool is_receive_enabled() const {
@@ -320,6 +336,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
+  std::unique_ptr<Timer> address_timer_;
   RingOperation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
 
   bool is_sender_unknown_ = false;

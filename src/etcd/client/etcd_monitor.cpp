@@ -12,7 +12,7 @@
 #include "etcd/client/etcd_api.h"
 #include "etcd/client/launcher_status.h"
 #include "etcd/client/log_operations.h"
-#include "runtime/host_cache.h"
+#include "etcd/client/numeric_peer_url.h"
 #include "runtime/timer_queue.h"
 
 namespace buddy {
@@ -180,7 +180,7 @@ class PollingMonitor final : public EtcdMonitor {
     const auto is_reachable = [](const Endpoint& endpoint) { return endpoint.member.is_reachable; };
     const auto source = std::ranges::find_if(endpoints_, is_reachable);
     if (source == endpoints_.end()) return;
-    const auto listed = call_membership(*source->client, "list", Json::object(), kPollTiming);
+    auto listed = call_membership(*source->client, "list", Json::object(), kPollTiming);
     if (!listed) return;
     find_unconfigured_members(*listed);
     // A joining etcd exits if the membership changes before it has started. The list does not
@@ -188,31 +188,20 @@ class PollingMonitor final : public EtcdMonitor {
     const bool is_settled =
         std::ranges::all_of(endpoints_, is_reachable) &&
         std::ranges::none_of(*listed, &std::string::empty, &ListedMember::client_address);
-    for (const ListedMember& member : *listed) {
+    for (ListedMember& member : *listed) {
       for (Endpoint& endpoint : endpoints_) {
         if (endpoint.member.address == member.client_address) endpoint.member.name = member.name;
       }
-      if (is_settled) add_numeric_peer_url(*source->client, member);
+      if (is_settled) add_numeric_peer_url(*source->client, *listed, member);
     }
   }
 
-  // etcd looks a peer's name up at each connection, and gives up before the resolver tries a second
-  // nameserver. It alternates between a member's URLs, so the name still finds a renumbered host.
-  void add_numeric_peer_url(HttpsClient& client, const ListedMember& member) {
-    const auto named = std::ranges::find_if(member.peer_addresses, has_host_name);
-    if (named == member.peer_addresses.end()) return;
-    const std::string ip_address = find_address_hint(*named);
-    if (ip_address.empty()) return;
-    const std::string numeric = join_address(ip_address, parse_host_and_port(*named).value().port);
+  void add_numeric_peer_url(HttpsClient& client, std::vector<ListedMember>& members,
+                            ListedMember& member) {
+    const std::string numeric = find_numeric_peer_address(member);
     // Each value is published once, so controllers with different DNS answers do not alternate.
-    if (published_addresses_[member.identifier] == numeric) return;
-    if (std::ranges::count(member.peer_addresses, numeric) == 0) {
-      const Json request = {{"ID", std::to_string(member.identifier)},
-                            {"peerURLs", {make_member_url(numeric), make_member_url(*named)}}};
-      if (!call_membership(client, "update", request, kPollTiming)) return;
-      log_event(LogLevel::kInfo, "etcd_peer_address_added", "name={} address={}", member.name,
-                numeric);
-    }
+    if (numeric.empty() || published_addresses_[member.identifier] == numeric) return;
+    if (!publish_numeric_peer_url(client, members, member, numeric, kPollTiming)) return;
     published_addresses_[member.identifier] = numeric;
   }
 

@@ -204,6 +204,12 @@ class HedgingClient final : public HttpsClient {
     for (const auto& [name, value] : request.headers) attempt.request.set(name, value);
     attempt.request.prepare_payload();
     attempt.parser.body_limit(request.max_response_bytes);
+    if (server.idle_connection) {
+      const int socket = server.idle_connection->stream.next_layer().native_handle();
+      if (is_address_reassigned(server.address, get_peer_address(socket))) {
+        server.idle_connection.reset();
+      }
+    }
     attempt.is_connection_reused = server.idle_connection != nullptr;
     if (attempt.is_connection_reused) {
       attempt.connection = std::move(server.idle_connection);

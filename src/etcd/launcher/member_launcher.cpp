@@ -184,6 +184,7 @@ class MemberLauncher {
     RETURN_IF_ERROR(check_cluster_version(program_, cluster_version));
     RETURN_IF_ERROR(peers.check_old_identity_stopped());
     RETURN_IF_ERROR(peers.check_no_other_learner());
+    RETURN_IF_ERROR(peers.correct_peer_urls());
     RETURN_IF_ERROR(peers.verify_leader_database());
     RETURN_IF_ERROR(peers.remove_old_identity());
     RETURN_IF_ERROR(directory_.discard_data());
@@ -216,6 +217,7 @@ class MemberLauncher {
     MemberReport report = probe ? directory_.inspect()
                                 : MemberReport{.state = MemberState::kEmpty, .is_writable = false};
     report.name = self_.name;
+    report.peer_address = self_.peer_address;
     endpoint_.set_report(std::move(report));
     if (!probe) {
       log_progress("etcd_member_waiting", "its disk is not writable: " + probe.error().message);

@@ -8,6 +8,7 @@
 
 #include "common/log.h"
 #include "etcd/client/launcher_status.h"
+#include "etcd/client/numeric_peer_url.h"
 #include "etcd/launcher/rejoin_source.h"
 
 namespace buddy {
@@ -27,7 +28,8 @@ Json parse_probe(const Result<HttpsResponse>& response) {
   return body.is_structured() ? std::move(body) : Json();
 }
 
-MemberReport parse_report(Result<HttpsResponse> response, const EtcdMember& peer) {
+MemberReport parse_report(Result<HttpsResponse> response, const EtcdMember& peer,
+                          const std::vector<EtcdMember>& members) {
   const std::string& name = peer.name;
   const Json answer = parse_probe(response);
   try {
@@ -47,6 +49,12 @@ MemberReport parse_report(Result<HttpsResponse> response, const EtcdMember& peer
                    std::count(urls.begin(), urls.end(), url) == 0;
           });
       return report;
+    }
+    // A cached IP address of `peer` may now belong to another member, or to this one.
+    const std::string sender = answer.value("peer_address", peer.peer_address);
+    if (sender != peer.peer_address &&
+        std::ranges::count(members, sender, &EtcdMember::peer_address) > 0) {
+      return {name, MemberState::kUnreachable};
     }
     // During an upgrade, a launcher of the previous release omits the later fields.
     return {.name = name,
@@ -74,13 +82,15 @@ HttpsResponse encode_launcher_report(const MemberReport& report) {
                      {"index", report.position.index},
                      {"cluster_identifier", report.cluster_identifier},
                      {"bootstrap_token", report.bootstrap_token},
-                     {"is_writable", report.is_writable}};
+                     {"is_writable", report.is_writable},
+                     {"peer_address", report.peer_address}};
   return {kStatusServiceUnavailable, body.dump()};
 }
 
 Result<MemberPeers> MemberPeers::create(const EtcdMemberOptions& options, const EtcdMember& self) {
   MemberPeers peers;
   peers.self_ = self;
+  peers.members_ = options.members;
   peers.tls_ = options.tls;
   std::vector<std::string> client_addresses;
   for (const EtcdMember& member : options.members) {
@@ -101,7 +111,7 @@ std::vector<MemberReport> MemberPeers::fetch_reports() {
   std::vector<MemberReport> reports;
   reports.reserve(peers_.size());
   for (Peer& peer : peers_) {
-    reports.push_back(parse_report(send_probe(peer, "/members"), peer.member));
+    reports.push_back(parse_report(send_probe(peer, "/members"), peer.member, members_));
   }
   return reports;
 }
@@ -190,6 +200,10 @@ Result<> MemberPeers::check_old_identity_stopped() {
     }
   }
   return {};
+}
+
+Result<> MemberPeers::correct_peer_urls() {
+  return correct_numeric_peer_urls(*cluster_client_, get_health_timing());
 }
 
 Result<> MemberPeers::remove_old_identity() {

@@ -32,6 +32,9 @@ class MemberPeers {
   // Fails while another member is a learner, because etcd permits only one. Removes a learner
   // whose etcd does not run after a timeout.
   Result<> check_no_other_learner();
+  // Corrects the numeric peer URLs after hosts have changed their addresses. A joining etcd hangs
+  // if another member's URL leads to itself.
+  Result<> correct_peer_urls();
   // Removes every member that has this one's peer address, or its name at an address of no
   // configured peer.
   Result<> remove_old_identity();
@@ -69,6 +72,7 @@ class MemberPeers {
   void wait_until_peers_list(uint64_t identifier);
 
   EtcdMember self_;
+  std::vector<EtcdMember> members_;  // Including self_.
   TlsFiles tls_;
   Duration answer_timeout_ = kMinProbeTimeout;  // Allows for the slowest answered probe.
   std::optional<std::chrono::steady_clock::time_point> learner_deadline_;

@@ -57,6 +57,7 @@ struct MemberReport {
   bool is_writable = true;
   // For a running etcd: its membership lists it without its configured peer address.
   bool has_stale_peer_address = false;
+  std::string peer_address;  // From its own configuration. Set only in a launcher's own report.
 };
 
 enum class StartAction { kWait, kBootstrap, kRestart };
