@@ -365,6 +365,7 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
   describe_restarts(state_, status);
+  describe_blocked_volumes(status);
 
   if (leader_ != nullptr) {
     *status.mutable_control() = leader_->context.counts;
