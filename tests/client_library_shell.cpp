@@ -4,6 +4,7 @@
 #include <array>
 #include <future>
 #include <iostream>
+#include <latch>
 #include <map>
 #include <string>
 #include <thread>
@@ -29,6 +30,32 @@ void write_until_success(Volume& volume) {
                      [&volume](const std::optional<buddy::api::Error>& error) {
                        if (error) write_until_success(volume);
                      });
+}
+
+std::future<void> run_in_callback(Volume& volume, std::function<void()> function) {
+  const auto task = std::make_shared<std::packaged_task<void()>>(std::move(function));
+  std::future<void> result = task->get_future();
+  volume.write_zeroes_async(0, 0, [task](const std::optional<buddy::api::Error>&) { (*task)(); });
+  return result;
+}
+
+// Two clients attach "disk" and "other". A callback of each runs `action` on the other's volume.
+void run_crossed_callbacks(const std::string& config_path,
+                           const std::function<void(std::optional<Volume>&)>& action) {
+  constexpr std::chrono::seconds kIoTimeout(30);
+  std::optional<Volume> first = Client(config_path, kIoTimeout).attach_volume("disk");
+  std::optional<Volume> second = Client(config_path, kIoTimeout).attach_volume("other");
+  std::latch started(3);
+  const auto run_action = [&](std::optional<Volume>& volume) {
+    started.arrive_and_wait();
+    action(volume);
+  };
+  std::future<void> first_result = run_in_callback(*first, [&] { run_action(second); });
+  std::future<void> second_result = run_in_callback(*second, [&] { run_action(first); });
+  started.count_down();
+  second_result.wait();
+  first_result.get();
+  second_result.get();
 }
 
 std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
@@ -60,6 +87,12 @@ std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
       std::this_thread::sleep_for(std::chrono::seconds(4));
     });
     started->get_future().wait();
+  } else if (command == "write_with_empty_callback") {
+    volumes.at(name).write_async(0, sector, {});
+  } else if (command == "block_in_crossed_callbacks") {
+    run_crossed_callbacks(/*config_path=*/name, [](auto& volume) { volume->get_size_bytes(); });
+  } else if (command == "destroy_in_crossed_callbacks") {
+    run_crossed_callbacks(/*config_path=*/name, [](auto& volume) { volume.reset(); });
   } else if (command == "detach") {
     volumes.at(name).detach();
   } else if (command == "detach_concurrently") {

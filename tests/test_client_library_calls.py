@@ -168,3 +168,20 @@ def test_static_volume_reconnects_and_finishes_its_write_during_exit(cluster, st
     cluster.start(*servers)
     assert client.process.wait(120) == 0
     assert cluster.read_volume("disk", 512) == b"w" * 512
+
+
+@pytest.mark.parametrize(("command", "expected"), [
+    ("block_in_crossed_callbacks", "kFailedPrecondition"), ("destroy_in_crossed_callbacks", "ok")])
+def test_callbacks_of_two_clients_do_not_deadlock(cluster, start_client, command, expected):
+    cluster.create_volume("other", "1M")
+    process = start_client().process
+    print(command, cluster.config, file=process.stdin, flush=True)
+    assert select.select([process.stdout], [], [], 40)[0], "the callbacks have deadlocked"
+    assert process.stdout.readline().strip() == expected
+
+
+def test_empty_callback_is_refused(start_client):
+    client = start_client()
+    client.attach_volume("disk")
+    assert client.call_method("write_with_empty_callback", "disk") == "kInvalidArgument"
+    assert client.call_method("destroy", "disk") == "ok"

@@ -7,8 +7,9 @@
 //   volume.write(0, std::as_bytes(std::span(text)));
 //
 // Every method is thread-safe. Blocking methods throw Error. Asynchronous methods run their
-// callback exactly once, on the client's own thread; a callback must not throw, and a blocking
-// method called from it fails with kFailedPrecondition. A moved-from object may only be destroyed.
+// callback exactly once, on the client's own thread, and throw kInvalidArgument if it is empty. A
+// callback must not throw, and a blocking method of any client that is called from it fails with
+// kFailedPrecondition. A moved-from object may only be destroyed.
 
 #include <chrono>
 #include <cstddef>
@@ -99,7 +100,8 @@ class Volume {
   // background.
   ~Volume();
 
-  // Grows with Client::resize_volume, and shortly after a resize by another client.
+  // Grows with Client::resize_volume, and shortly after a resize by another client. It is a
+  // blocking method, except in the callbacks of this volume's client.
   uint64_t get_size_bytes() const;
 
   void read(uint64_t offset_bytes, std::span<std::byte> destination);

@@ -9,6 +9,7 @@ namespace {
 
 // When the running function was posted. Empty in the loop's own callbacks.
 thread_local std::optional<MonotonicTime> current_post_time;
+thread_local bool is_client_thread = false;
 
 Duration get_submit_delay() {
   return current_post_time ? read_clock() - *current_post_time : Duration::zero();
@@ -69,7 +70,7 @@ ClientThread::~ClientThread() {
     const std::lock_guard lock(*stop_mutex_);
     loop_->stop();
   }
-  if (is_current_thread()) {
+  if (is_in_callback()) {
     thread_.detach();
   } else {
     thread_.join();
@@ -84,8 +85,12 @@ void ClientThread::post(std::function<void()> function) const {
   });
 }
 
-void ClientThread::check_blocking_allowed() const {
-  if (is_current_thread()) {
+bool ClientThread::is_in_callback() {
+  return is_client_thread;
+}
+
+void ClientThread::check_blocking_allowed() {
+  if (is_in_callback()) {
     throw Error(ErrorCode::kFailedPrecondition, "a callback must not call a blocking method");
   }
 }
@@ -99,6 +104,7 @@ std::unique_ptr<AdminClient> ClientThread::connect_admin_client() const {
 
 void ClientThread::run_loop(ClientOptions options, std::promise<Result<>> started) {
   block_all_signals();
+  is_client_thread = true;
   options.get_submit_delay = get_submit_delay;
   const std::shared_ptr<std::mutex> stop_mutex = stop_mutex_;
   const Result<std::unique_ptr<EventLoop>> loop = create_event_loop();

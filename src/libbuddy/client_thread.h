@@ -26,9 +26,11 @@ class ClientThread {
   ClientThread(std::filesystem::path config_path, ClientOptions options);
   ClientThread(const ClientThread&) = delete;
   ClientThread& operator=(const ClientThread&) = delete;
-  // May run on the loop's thread.
+  // May run in a callback.
   ~ClientThread();
 
+  // Whether the caller is any client's thread. It must not wait for another, which may wait for it.
+  static bool is_in_callback();
   bool is_current_thread() const { return thread_.get_id() == std::this_thread::get_id(); }
   // These three are only for the loop's thread.
   Runtime& get_loop() const { return *loop_; }
@@ -57,7 +59,7 @@ class ClientThread {
   }
 
  private:
-  void check_blocking_allowed() const;
+  static void check_blocking_allowed();
   // Does not use `this` after it has reported to `started`.
   void run_loop(ClientOptions options, std::promise<Result<>> started);
 

@@ -19,6 +19,7 @@ using CallbackCount = std::shared_ptr<std::atomic<uint64_t>>;
 // `pending_count` includes the callback until it has returned.
 AttachedVolume::Callback<void> adapt_callback(Volume::Callback callback,
                                               const CallbackCount& pending_count) {
+  if (!callback) throw Error(ErrorCode::kInvalidArgument, "callback is empty, expected a function");
   ++*pending_count;
   return [callback = std::move(callback), pending_count](const Result<>& result) {
     callback(result ? std::nullopt : std::optional(convert_error(result.error())));
@@ -75,7 +76,7 @@ Volume::Volume(Volume&&) noexcept = default;
 
 Volume::~Volume() {
   if (state_ == nullptr) return;
-  if (state_->thread->is_current_thread()) {
+  if (ClientThread::is_in_callback()) {
     post_detach(*state_->thread, std::move(state_->volume), state_->thread);
     return;
   }
