@@ -6,4 +6,8 @@
 **Cause.** By the code, the rollback's fixed 1 MiB of uncommitted entries is a queue of 1 s at that rate, so the buddy counts as
 failed. Each new epoch starts the rollback at the first block.
 
-**Test.** `test_rollback_finishes_on_slow_links`, which is expected to fail.
+**Fix.** The window starts at 64 KiB, and an entry has at most a quarter of it. Each committed window grows it by a quarter, up to
+1 MiB, or halves it if the network's round trip to the buddy exceeds its minimum by 100 ms. `BackgroundWindow` was not used,
+because it also yields to slow disks, while the volume is unavailable. A failover with another cause still restarts the rollback.
+
+**Test.** `test_rollback_finishes_on_slow_links`: 8 MiB at 5 Mbit/s. It exceeded its 30 s, and now takes 20 s including the setup.

@@ -39,6 +39,18 @@ def test_forgetting_a_killed_anonymous_client_admits_later_ones(cluster):
         assert try_write(gateway.get_uri("disk"), 0x33)
 
 
+def test_forgetting_an_anonymous_last_writer_admits_every_later_one(cluster):
+    with Gateway(cluster, multi_connection="never") as gateway:
+        with start_qemu(gateway) as killed_guest:
+            assert killed_guest.write(0x11)
+        gateway.stop()
+        gateway.find_session_file().unlink()
+        gateway.start()
+        cluster.run("volume", "forget-clients", "disk")
+        for pattern in (0x22, 0x33, 0x44):
+            assert try_write(gateway.get_uri("disk"), pattern)
+
+
 @pytest.mark.parametrize("has_written", [True, False])
 def test_tag_writes_after_its_former_gateway_has_returned(cluster, has_written):
     with Gateway(cluster) as former, Gateway(cluster, name="third") as current:

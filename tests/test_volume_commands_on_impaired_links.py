@@ -6,15 +6,16 @@ import subprocess
 import time
 
 import nbd
+import pytest
 
-from harness import BUDDY, MIB, SECTOR
+from gateways import Gateway
+from harness import BUDDY, MIB, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from nbd_tools import start_tool
 from partitions import get_hosts, start_partitionable_cluster
 
 
-@known_bug("the primary sends its reconnect notice once, on a dead channel", is_intermittent=True)
 @in_private_namespaces
 def test_resize_closes_the_connection_of_a_cut_off_gateway(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
@@ -22,15 +23,18 @@ def test_resize_closes_the_connection_of_a_cut_off_gateway(create_cluster):
     handle = nbd.NBD()
     handle.connect_uri(cluster.get_uri("disk"))
     handle.pwrite(SECTOR, 0)
+    resize_arguments = ("volume", "resize", "disk", "--size", "2M", "--reconnect")
     with network.drop_packets(get_hosts(cluster, "gateway"), get_hosts(cluster, "server")):
         time.sleep(13)  # The gateway closes its silent channel to the primary.
-        result = cluster.run("volume", "resize", "disk", "--size", "2M", "--reconnect", check=False)
+        result = cluster.run(*resize_arguments, check=False)
     is_closed = bool(select.select([handle.aio_get_fd()], [], [], 8)[0])
-    with check_known_bug():
-        assert is_closed or result.returncode != 0
+    assert is_closed or result.returncode != 0
+    assert "repeat with --size 2097152" in result.stderr
+    wait_until(lambda: cluster.run(*resize_arguments, check=False).returncode == 0,
+               "the repeated resize succeeds")
+    assert select.select([handle.aio_get_fd()], [], [], 30)[0]
 
 
-@known_bug("the rollback's queue causes failovers, each of which restarts it", is_intermittent=True)
 @in_private_namespaces
 def test_rollback_finishes_on_slow_links(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
@@ -45,5 +49,35 @@ def test_rollback_finishes_on_slow_links(create_cluster):
             start_tool(BUDDY, "volume", "rollback", "disk@first", "--config", cluster.config))
         with contextlib.suppress(subprocess.TimeoutExpired):
             rollback.wait(30)  # The link needs 14 s for the data.
-        with check_known_bug():
-            assert rollback.returncode == 0
+        assert rollback.returncode == 0
+
+
+@pytest.mark.parametrize("unreachable_role", [
+    "controller", pytest.param("server", marks=known_bug("the log does not record a reader"))])
+@pytest.mark.parametrize("failed_member", ["primary", "buddy"])
+@in_private_namespaces
+def test_reader_of_a_cut_off_gateway_prevents_a_rollback_after_a_failover(
+        create_cluster, failed_member, unreachable_role):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    cluster.create_volume("disk", "1M")
+    cluster.run("snapshot", "create", "disk@first")
+    writer, reader = nbd.NBD(), nbd.NBD()
+    with Gateway(cluster) as writer_gateway:
+        writer.connect_uri(writer_gateway.get_uri("disk+writer"))
+        writer.pwrite(SECTOR, 0)
+        reader.connect_uri(cluster.get_uri("disk+reader"))
+        assert reader.is_read_only()
+        writer.shutdown()
+        # Without a holder, that field names the reader's gateway.
+        wait_until(lambda: "gateway-1" in (cluster.get_volume("disk")["holder"] or ""),
+                   "the writer has detached")
+    volume = cluster.get_volume("disk")
+    with network.drop_packets(get_hosts(cluster, "gateway"), get_hosts(cluster, unreachable_role)):
+        cluster.kill(volume[failed_member])
+        wait_until(lambda: cluster.get_volume("disk")["epoch"] > volume["epoch"], "a failover")
+        time.sleep(4)  # The primary has stopped waiting for the clients of the earlier epoch.
+        result = cluster.run("volume", "rollback", "disk@first", check=False)
+    with check_known_bug():
+        assert result.returncode != 0
+    assert "attached" in result.stderr
+    assert reader.pread(len(SECTOR), 0) == SECTOR

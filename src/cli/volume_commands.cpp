@@ -335,7 +335,7 @@ class ResizeCommand : public VolumeCommand {
     if (status) return {};
     return make_error(
         status.error().code,
-        "the volume is resized, but its clients were not told; repeat with --size {}: {}",
+        "the volume is resized, but not every client was told; repeat with --size {}: {}",
         reply->volume().size_bytes(), status.error().message);
   }
 

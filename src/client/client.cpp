@@ -350,9 +350,13 @@ class NativeClient final : public Client, public ReadSessionSource {
                           fmt::format("volume '{}' has been deleted", entry->second->get_name())});
   }
 
-  // Without a leader, nothing tells an idle holder that its primary's probe is unanswered.
+  // Without a leader, nothing tells an idle holder that its primary's probe is unanswered, or an
+  // idle reader that a new epoch's primary does not know it.
   void probe_primaries() {
-    for (const auto& [volume, session] : sessions_) session->probe_primary();
+    for (const auto& [volume, session] : sessions_) {
+      session->probe_primary();
+      session->announce_client();
+    }
   }
 
   void tick_links() {

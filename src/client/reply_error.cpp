@@ -34,6 +34,8 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kSnapshotDeleted, ErrorCode::kNotFound, "the snapshot has been deleted"},
     {ReplyStatus::kPermitExpired, ErrorCode::kTimeout,
      "attached to a silent client, and its handover permit may have expired during this attach"},
+    {ReplyStatus::kClientUnreachable, ErrorCode::kUnavailable,
+     "open at a gateway or library client that does not answer: it is cut off or has ended"},
 });
 
 StatusMeaning get_meaning(ReplyStatus status) {
@@ -51,7 +53,7 @@ std::string_view describe_status(ReplyStatus status) {
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {
   const StatusMeaning meaning = get_meaning(status);
   if (status == ReplyStatus::kAttachedElsewhere || status == ReplyStatus::kFenced ||
-      status == ReplyStatus::kPermitExpired) {
+      status == ReplyStatus::kPermitExpired || status == ReplyStatus::kClientUnreachable) {
     return {meaning.code, fmt::format("volume '{}' is {}", volume_name, meaning.description)};
   }
   return {meaning.code, fmt::format("volume '{}': offset_bytes={} length_bytes={}: {}", volume_name,

@@ -419,8 +419,11 @@ void VolumeSession::resend_in_new_epoch() {
   if (primary != nullptr && !is_bug_seeded("new_pair_inherits_small_window"))
     flow_control_.handle_path_change(primary->get_round_trip());
   send_unsent_parts();
-  // The log does not record standbys and readers.
-  if (attach_.needs_announcement() && queue_.is_empty()) {
+  announce_client();
+}
+
+void VolumeSession::announce_client() {
+  if (route_ && attach_.needs_announcement() && queue_.is_empty()) {
     enqueue({.operation = Operation::kInspect, .flags = idle_flag_}, context_.options.io_timeout);
   }
 }

@@ -56,6 +56,9 @@ class VolumeSession final : public ServerLink::User,
   void probe_primary() {
     if (route_ && route_->get_primary() != nullptr) route_->get_primary()->probe_server();
   }
+  // Tells the primary of an idle standby or reader, which the log does not record. The reply, or
+  // that of the buddy, reveals a newer epoch.
+  void announce_client();
   // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
 

@@ -79,7 +79,8 @@ enum class Operation : uint32_t {
   // Lets the clients that open the volume within length_bytes seconds take it from its holder,
   // which the first of them to write does. 0 revokes that.
   kAllowHandover,
-  // Sends the attached clients a ReconnectNotice with length_bytes as the size.
+  // Sends the attached clients a ReconnectNotice with length_bytes as the size. Ends with
+  // kClientUnreachable if one has answered no probe for kClientPresenceTimeout.
   kRequestReconnect,
   // The reply's payload is a WriteClaim, which is not granted if the volume is in use. If the
   // request's payload is a ClaimRequest instead of empty, the reply's is a ClaimReport.
@@ -91,7 +92,8 @@ enum class Operation : uint32_t {
   kReserve,
   // The payload is a ClientRecord, which the volume stores, changes or removes as its state says.
   kRecordClient,
-  // Removes the records of the clients that can no longer write. The reply is that of kInspect.
+  // Removes the records of the clients that can no longer write. See also
+  // AttachFence::ForgottenSessions. The reply is that of kInspect.
   kForgetClients,
 };
 
@@ -189,6 +191,8 @@ enum class ReplyStatus : uint64_t {
   kSnapshotDeleted = 24,
   // kAttach: it may have begun under a permit, so its client may expect to become a standby.
   kPermitExpired = 25,
+  // kRequestReconnect: only the other clients have been sent the notice.
+  kClientUnreachable = 26,
 };
 
 struct ClientReply {

@@ -9,6 +9,23 @@ constexpr uint64_t kMaxReadBlocks = kMaxRequestBytes / kBlockBytes;
 // Bound the rollback's share of the disks and the link to that of one moderate client.
 constexpr size_t kMaxQueryCount = 16;
 constexpr uint64_t kMaxUncommittedBytes = kMiB;
+constexpr uint64_t kInitialWindowBytes = 64 * kKiB;
+constexpr uint64_t kEntriesPerWindow = 4;
+// A much longer queue on the link would cause a failover, which restarts the rollback.
+constexpr Duration kMaxQueueDelay = 100ms;
+
+// Removes the first `block_count` blocks from the write `entry`, and returns their write.
+LogEntry take_prefix(LogEntry& entry, uint64_t block_count) {
+  const uint64_t size_bytes = block_count * kBlockBytes;
+  LogEntry prefix{.kind = EntryKind::kWrite,
+                  .first_block = entry.first_block,
+                  .block_count = block_count,
+                  .data = entry.data.slice(0, size_bytes)};
+  entry.first_block += block_count;
+  entry.block_count -= block_count;
+  entry.data = entry.data.slice(size_bytes, entry.data.size() - size_bytes);
+  return prefix;
+}
 
 }  // namespace
 
@@ -19,16 +36,13 @@ Rollback::Rollback(Runtime& runtime, PrimaryLog& log, VolumeReader& reader, Sequ
       reader_(reader),
       snapshot_(snapshot),
       mode_(mode),
-      on_progress_(std::move(on_progress)) {}
+      on_progress_(std::move(on_progress)),
+      window_bytes_(kInitialWindowBytes) {}
 
 void Rollback::advance() {
   if (verification_failure_) return;
   if (mode_ == Mode::kVerify) entries_.clear();
-  while (!entries_.empty() && log_.get_copy().tail_bytes < kMaxUncommittedBytes &&
-         log_.can_append(entries_.front().kind, entries_.front().block_count)) {
-    log_.append(std::move(entries_.front()));
-    entries_.pop_front();
-  }
+  append_entries();
   while (!tasks_.empty() &&
          query_count_ + entries_.size() + failed_tasks_.size() < kMaxQueryCount) {
     const Task task = tasks_.front();
@@ -36,6 +50,36 @@ void Rollback::advance() {
     start_task(task);
   }
   if (tasks_.empty() && !is_searching_ && next_block_ < kMaxVolumeBlocks) find_changes();
+}
+
+void Rollback::append_entries() {
+  const CopyState& copy = log_.get_copy();
+  if (window_end_sequence_ != 0 && copy.watermark >= window_end_sequence_) resize_window();
+  while (!entries_.empty()) {
+    if (copy.tail_bytes >= window_bytes_) {
+      if (window_end_sequence_ == 0) window_end_sequence_ = copy.get_last_sequence();
+      return;
+    }
+    LogEntry& entry = entries_.front();
+    const uint64_t max_block_count = window_bytes_ / kEntriesPerWindow / kBlockBytes;
+    const bool must_split = entry.kind == EntryKind::kWrite && entry.block_count > max_block_count;
+    if (!log_.can_append(entry.kind, must_split ? max_block_count : entry.block_count)) return;
+    if (must_split) {
+      log_.append(take_prefix(entry, max_block_count));
+    } else {
+      log_.append(std::move(entry));
+      entries_.pop_front();
+    }
+  }
+}
+
+void Rollback::resize_window() {
+  const Duration round_trip = log_.get_buddy_load().round_trip;
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  const bool is_congested = round_trip > min_round_trip_ + kMaxQueueDelay;
+  window_bytes_ = std::clamp(is_congested ? window_bytes_ / 2 : window_bytes_ + window_bytes_ / 4,
+                             kEntriesPerWindow * kBlockBytes, kMaxUncommittedBytes);
+  window_end_sequence_ = 0;
 }
 
 void Rollback::retry_queries() {

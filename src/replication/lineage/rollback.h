@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "health/stall_bound.h"
 #include "replication/lineage/volume_reader.h"
 #include "replication/role/primary_log.h"
 
@@ -42,6 +43,9 @@ class Rollback {
     bool is_allocated = false;  // The snapshot has data in the whole range.
   };
 
+  void append_entries();
+  // Adapts window_bytes_ to the queue on the link to the buddy.
+  void resize_window();
   bool is_pass_finished() const;
   void find_changes();
   void start_task(Task task);
@@ -62,6 +66,10 @@ class Rollback {
   std::deque<Task> tasks_;
   std::vector<Task> failed_tasks_;
   std::deque<LogEntry> entries_;
+  uint64_t window_bytes_;  // Limits the uncommitted data.
+  // The entry that filled the window, or 0. Its commit resizes the window.
+  Sequence window_end_sequence_ = 0;
+  Duration min_round_trip_ = kMaxRoundTrip;
   // Those that kWrite has left for its next pass. See store_damaged_blocks for the form.
   SequenceRanges damaged_blocks_;
   // Of kWrite's further passes. Set at the end of the first.

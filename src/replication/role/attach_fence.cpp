@@ -99,6 +99,7 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   record_moved_owner(request);
+  retain_live_sessions(request);
   if (!is_holder(request, header.attach_generation) &&
       !is_bug_seeded("attach_generation_is_ignored")) {
     if (has_flag(header, kReaderFlag | kStandbyFlag) && !is_modification(header.operation)) {
@@ -151,6 +152,7 @@ AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
                                                  uint64_t decided_reservation) {
   const Operation operation = request.header.operation;
   record_moved_owner(request);
+  retain_live_sessions(request);
   if (operation == Operation::kInspect) {
     const ReplyStatus status = admit_user(request);
     if (const auto user = users_.find(request.client); user != users_.end()) {
@@ -359,6 +361,10 @@ bool AttachFence::may_be_connected(ClientId client) const {
   return clients_.probe_client(client) <= ClientPresence::kUnconfirmed;
 }
 
+bool AttachFence::may_any_be_connected(const std::vector<ClientId>& clients) const {
+  return std::ranges::any_of(clients, [this](ClientId id) { return may_be_connected(id); });
+}
+
 bool AttachFence::is_discovering_clients() const {
   return runtime_.get_time() < start_time_ + kClientPresenceTimeout;
 }
@@ -370,6 +376,7 @@ bool AttachFence::record_change(const PendingRequest& request) {
     if (change.connection_number < previous->connection_number) return false;
     change.repeated_owner = previous->repeated_owner;
     change.permit_arrival_time = previous->permit_arrival_time;
+    change.reconnect_arrival_time = previous->reconnect_arrival_time;
     last_changes_.erase(previous);
   } else if (last_changes_.size() == kMaxRecordedClients) {
     last_changes_.erase(last_changes_.begin());
@@ -400,8 +407,7 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
     case Operation::kRecordClient:
       return decide_client_record(request);
     case Operation::kRequestReconnect:
-      request_reconnect(header);
-      return ReplyStatus::kOk;
+      return request_reconnect(header);
     default:
       users_.erase(request.client);
       if (has_flag(header, kReaderFlag)) admit_user(request);
@@ -457,11 +463,28 @@ AttachFence::Decision AttachFence::decide_client_record(const PendingRequest& re
   return replace_client_records(table.encode_records());
 }
 
-AttachFence::Decision AttachFence::forget_clients() const {
+AttachFence::Decision AttachFence::forget_clients() {
   if (newest_.last_owner == 0) return make_first_owner();
   ClientTable table(newest_.client_records);
   table.remove_fenced_records(newest_.owner);
+  ForgottenSessions sessions{table.list_anonymous_records(), list_clients()};
+  if (!sessions.records.empty() && !may_any_be_connected(sessions.absent_clients)) {
+    if (may_omit_clients()) return ReplyStatus::kWaitingForWriter;
+    forgotten_sessions_ = std::move(sessions);
+  }
   return replace_client_records(table.encode_records());
+}
+
+void AttachFence::retain_live_sessions(const PendingRequest& request) {
+  if (std::ranges::count(forgotten_sessions_.absent_clients, request.client) != 0) {
+    forgotten_sessions_ = {};
+  }
+  // A gateway that has restarted with its session file has another identifier.
+  if (request.header.operation != Operation::kAttach) return;
+  if (const std::optional<WriteClaim> claim = decode_claim(request.data.span())) {
+    std::erase_if(forgotten_sessions_.records,
+                  [&](const ClientRecord& record) { return record.claim.owner == claim->owner; });
+  }
 }
 
 Attachment AttachFence::make_first_owner() const {
@@ -558,6 +581,9 @@ AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
   const bool ends_permit = owner > newest_.last_owner;
   ClientTable table(newest_.client_records);
   table.record_attach(owner);
+  if (!may_any_be_connected(forgotten_sessions_.absent_clients)) {
+    table.remove_fenced_sessions(forgotten_sessions_.records, owner);
+  }
   return Attachment{.generation = newest_.generation + 1,
                     .client = request.client,
                     .owner = owner,
@@ -595,10 +621,25 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
   return changed;
 }
 
-void AttachFence::request_reconnect(const ClientRequest& request) {
+// A notice is lost with its channel, so each client must first prove that its channel works. The
+// notices are sent only once, because an anonymous guest survives only one broken connection.
+ReplyStatus AttachFence::request_reconnect(const ClientRequest& request) {
+  // record_change has moved the client's entry to the end.
+  std::optional<MonotonicTime>& arrival_time = last_changes_.back().reconnect_arrival_time;
+  if (!arrival_time) arrival_time = runtime_.get_time();
+  bool are_all_confirmed = !may_omit_clients();
+  for (const ClientId client : list_clients()) {
+    are_all_confirmed &= clients_.probe_path(client, *arrival_time, /*accepts_write=*/false) ==
+                         ClientPath::kConfirmed;
+  }
+  if (!are_all_confirmed && runtime_.get_time() < *arrival_time + kClientPresenceTimeout) {
+    return ReplyStatus::kWaitingForWriter;
+  }
+  arrival_time.reset();
   const ReconnectNotice notice{.volume = request.volume, .size_bytes = request.length_bytes};
   if (!users_.contains(newest_.client)) clients_.send_notice(newest_.client, notice);
   for (const auto& [client, user] : users_) clients_.send_notice(client, notice);
+  return are_all_confirmed ? ReplyStatus::kOk : ReplyStatus::kClientUnreachable;
 }
 
 WriteClaim AttachFence::make_claim(const PendingRequest& request) const {

@@ -108,6 +108,15 @@ class AttachFence {
     uint64_t repeated_owner = 0;  // See require_repetition.
     // Of the first attempt of a kAllowHandover that still waits.
     std::optional<MonotonicTime> permit_arrival_time;
+    std::optional<MonotonicTime> reconnect_arrival_time;  // Likewise, of a kRequestReconnect.
+  };
+
+  // Anonymous sessions that could still write at a kForgetClients, when no client was connected.
+  // A gateway may only have been cut off, so each record stays until an attach fences it, and for
+  // good if one of the clients returns first.
+  struct ForgottenSessions {
+    std::vector<ClientRecord> records;
+    std::vector<ClientId> absent_clients;
   };
 
   struct MovedOwner {
@@ -133,6 +142,7 @@ class AttachFence {
   bool are_reads_blocked() const;
   bool is_user_present(ClientId client, const User& user) const;
   bool may_be_connected(ClientId client) const;
+  bool may_any_be_connected(const std::vector<ClientId>& clients) const;
   bool is_discovering_clients() const;
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);
@@ -140,7 +150,9 @@ class AttachFence {
   Decision decide_reservation(const PendingRequest& request, uint64_t number);
   Decision decide_claim_request(const PendingRequest& request) const;
   Decision decide_client_record(const PendingRequest& request) const;
-  Decision forget_clients() const;
+  Decision forget_clients();
+  // Removes from forgotten_sessions_ what `request` shows to be alive.
+  void retain_live_sessions(const PendingRequest& request);
   Attachment make_first_owner() const;
   // The entry that gives the volume its first owner number also stores its predecessor's clients.
   void inherit_clients(Attachment& changed) const;
@@ -153,7 +165,7 @@ class AttachFence {
   // Makes the client the holder as `owner`, if the request expects the current generation.
   Decision replace_holder(const PendingRequest& request, uint64_t owner) const;
   Decision allow_handover(uint64_t timeout_seconds);
-  void request_reconnect(const ClientRequest& request);
+  ReplyStatus request_reconnect(const ClientRequest& request);
 
   WriteClaim make_claim(const PendingRequest& request) const;
   Buffer make_claim_report(const PendingRequest& request) const;
@@ -202,6 +214,7 @@ class AttachFence {
   // One per recent client, oldest first. The generation cannot fence an abandoned attach if the
   // client's later request changed nothing.
   std::vector<LastChange> last_changes_;
+  ForgottenSessions forgotten_sessions_;
 };
 
 }  // namespace buddy

@@ -126,6 +126,60 @@ TEST_F(AttachFenceTest, RecordedClientPreventsAReservationWithoutItsGateway) {
   EXPECT_EQ(submit_change(kThirdClient, Operation::kReserve, 0), ReplyStatus::kOk);
 }
 
+// kClient holds the volume for an anonymous session.
+class ForgottenSessionTest : public AttachFenceTest {
+ protected:
+  void SetUp() override {
+    world.run_for(kClientPresenceTimeout);
+    record.claim = request_claim(kClient);
+    ASSERT_EQ(record_client(record), ReplyStatus::kOk);
+    ASSERT_EQ(submit_claim(kClient, record.claim), ReplyStatus::kOk);
+  }
+
+  void forget_clients(ClientPresence holder_presence) {
+    presence = holder_presence;
+    ASSERT_EQ(submit_change(ClientId{9}, Operation::kForgetClients, 0), ReplyStatus::kOk);
+    EXPECT_NE(copy.attachment.client_records, "");
+    presence = ClientPresence::kAbsent;
+  }
+
+  bool has_record_after_takeover() {
+    EXPECT_EQ(submit_attach(kThirdClient, kForceFlag), ReplyStatus::kOk);
+    return !copy.attachment.client_records.empty();
+  }
+
+  ClientRecord record{.key = make_client_key(ClientKind::kAnonymous), .state = ClientState::kOpen};
+};
+
+TEST_F(ForgottenSessionTest, EndsWithTheNextWriter) {
+  forget_clients(ClientPresence::kAbsent);
+  EXPECT_FALSE(has_record_after_takeover());
+}
+
+TEST_F(ForgottenSessionTest, StaysIfItsGatewayMayBeConnected) {
+  forget_clients(ClientPresence::kConnected);
+  forget_clients(ClientPresence::kUnconfirmed);
+  EXPECT_TRUE(has_record_after_takeover());
+}
+
+TEST_F(ForgottenSessionTest, StaysIfItsGatewayReconnects) {
+  forget_clients(ClientPresence::kAbsent);
+  presence = ClientPresence::kConnected;
+  EXPECT_TRUE(has_record_after_takeover());
+}
+
+TEST_F(ForgottenSessionTest, StaysIfItsGatewaySendsARequest) {
+  forget_clients(ClientPresence::kAbsent);
+  fence->check_request({.header = {.operation = Operation::kRead}, .client = kClient});
+  EXPECT_TRUE(has_record_after_takeover());
+}
+
+TEST_F(ForgottenSessionTest, StaysIfARestartedGatewayResumesIt) {
+  forget_clients(ClientPresence::kAbsent);
+  ASSERT_EQ(submit_claim(kOtherClient, record.claim), ReplyStatus::kOk);
+  EXPECT_TRUE(has_record_after_takeover());
+}
+
 TEST_F(AttachFenceTest, StoresNoInvalidClientRecord) {
   const WriteClaim claim = request_claim(kClient);
   const ClientKey key = make_client_key(ClientKind::kTag, "vm");

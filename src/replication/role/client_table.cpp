@@ -51,6 +51,14 @@ std::vector<ClientRecord> ClientTable::list_records(ClientKey key) const {
   return records;
 }
 
+std::vector<ClientRecord> ClientTable::list_anonymous_records() const {
+  std::vector<ClientRecord> records = records_;
+  std::erase_if(records, [](const ClientRecord& record) {
+    return get_client_kind(record.key) != ClientKind::kAnonymous;
+  });
+  return records;
+}
+
 std::optional<ClientKey> ClientTable::find_client_key(uint64_t owner) const {
   const auto found = std::ranges::find(
       records_, owner, [](const ClientRecord& record) { return record.claim.owner; });
@@ -104,6 +112,15 @@ void ClientTable::record_attach(uint64_t volume_owner) {
     return !record.claim.is_current(volume_owner) &&
            std::ranges::find(continued_keys, record.key) != continued_keys.end();
   });
+}
+
+void ClientTable::remove_fenced_sessions(const std::vector<ClientRecord>& sessions,
+                                         uint64_t volume_owner) {
+  for (const ClientRecord& session : sessions) {
+    std::erase_if(records_, [&](const ClientRecord& record) {
+      return record.is_same_session(session) && !record.is_current(volume_owner);
+    });
+  }
 }
 
 void ClientTable::remove_fenced_records(uint64_t volume_owner) {

@@ -21,6 +21,7 @@ class ClientTable {
   std::string encode_all_keys() const;
   // Those that may be this client's: the ones with `key` and, unless it is a tag, with an origin.
   std::vector<ClientRecord> list_records(ClientKey key) const;
+  std::vector<ClientRecord> list_anonymous_records() const;
   // The tag or process of the first session whose claim has `owner`. Empty if it is anonymous.
   std::optional<ClientKey> find_client_key(uint64_t owner) const;
   // `volume_owner` is Attachment::owner, here and below.
@@ -34,6 +35,8 @@ class ClientTable {
   // because their client has continued in this one.
   void record_attach(uint64_t volume_owner);
   void insert_evicted_keys(std::string_view encoded) { evicted_keys_.insert_encoded_keys(encoded); }
+  // Removes the fenced records among those of `sessions`.
+  void remove_fenced_sessions(const std::vector<ClientRecord>& sessions, uint64_t volume_owner);
   // Also forgets the evicted keys.
   void remove_fenced_records(uint64_t volume_owner);
 
