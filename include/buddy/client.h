@@ -34,7 +34,8 @@ enum class ErrorCode {
   kOutOfRange,
   // The volume has been detached, or a callback has called a blocking method.
   kFailedPrecondition,
-  // The cluster could not serve the request within io_timeout. A retry may succeed.
+  // The cluster could not serve the request within io_timeout, which is at most 30 s for an attach
+  // or a lookup. A retry may succeed.
   kTimeout,
   kNoSpace,
   // A block fails its checksum on every copy.
@@ -142,6 +143,7 @@ class Client {
   explicit Client(const std::string& config_path,
                   std::chrono::milliseconds io_timeout = std::chrono::seconds(5));
 
+  // In either mode, fails with kAttachedElsewhere while this Client has the volume attached.
   Volume attach_volume(const std::string& name, AttachMode mode = AttachMode::kExclusive);
   // `path` is VOLUME@NAME. The result is read-only, and excludes no other client.
   Volume open_snapshot(const std::string& path);
@@ -155,14 +157,15 @@ class Client {
                       std::chrono::seconds timeout = std::chrono::minutes(10));
 
   // These need the cluster key. After kTimeout, the change may still take effect.
-  // io_timeout does not limit a rollback that has begun.
+  // io_timeout limits the wait for a rollback that has begun only while no controller is reachable.
 
   // Returns when the volume can be attached. `size_bytes` is a multiple of 512.
   void create_volume(const std::string& name, uint64_t size_bytes);
   // A volume cannot shrink.
   void resize_volume(const std::string& name, uint64_t size_bytes);
   void delete_volume(const std::string& name, DeleteMode mode = DeleteMode::kDetachedOnly);
-  // The snapshot holds every write that had succeeded before the call.
+  // The snapshot holds every write that had succeeded before the call. Fails with kTimeout at once
+  // while an earlier snapshot of that name is pending.
   void create_snapshot(const std::string& path);
   // Oldest first.
   std::vector<Snapshot> list_snapshots(const std::string& volume_name);
