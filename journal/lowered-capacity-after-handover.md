@@ -11,5 +11,7 @@ also skipped during an upgrade, because a store from before 0.3.0 records no cap
 refused a plain upgrade: those views do not mark temporary buddies, which counted at their volumes' sizes
 (`test_upgraded_servers_start_with_an_unchanged_capacity`).
 
-**Open.** `test_capacity_cannot_be_lowered_below_the_reservations_during_an_upgrade`. The leader knows both the earlier
-capacity and the reservations, so it could refuse the registration. That was not tried.
+**Second fix.** For such a store the leader makes the check, because it knows the earlier capacity and the reservations. It
+refuses the registration if the new capacity is below both, so an unchanged one is never refused: 0.2.0 reports the same
+usable bytes at 128 MiB, 1 GiB and 100 GiB. Other stores stay with their server's check, because a backup's reservations can be
+outdated. `test_capacity_cannot_be_lowered_below_the_reservations_during_an_upgrade` failed without it.

@@ -24,14 +24,14 @@ Nothing reveals it, so the confirmation succeeds.
 **Symptom.** The returning current store was quarantined as a fork, and its disk was recorded as lost. `status` did not
 name the file, and the runbook says to delete such files once every volume is healthy.
 
-**Open.** The log could record the position at which each store first registered after the restore. A store that has seen no
-leader since the restore, and is beyond that position, would be refused and left in place. That has not been built.
+**Fix.** The log records the position at which each store first registered after the restore. A store that has seen no
+leader since the restore, and is beyond that position, is refused and left in place. `status` reports it, and a
+repeated restore recovers its volumes.
 
 Two options were rejected on paper. Admitting the store needs a proof that the copy has promised nothing since. Refusing
 every store from before the restore would also refuse each plain old disk, which can be replaced without an operator.
 
 **Not fixable.** After the confirmation the two stores have diverged, so one cluster can keep only one of the histories.
 
-**Tests.** `test_outdated_store_does_not_satisfy_the_inventory`, which failed without the fix, and
+**Tests.** `tests/test_restore_with_outdated_store.py`, of which only the case with `--lost` passed without the fix, and
 `test_previous_store_does_not_satisfy_the_inventory`. No test forces the race with the review.
-`test_current_store_is_kept_after_a_restore_with_its_outdated_copy` is expected to fail.

@@ -9,6 +9,6 @@ the new store's own registration also retires the recorded disk.
 **Fix.** That retirement does not count. The server needs its store or `--lost`.
 
 The model that tested this change got the same loss with the stores that those servers had before a replacement. Such a
-store now counts like a new one. An outdated copy of the recorded store still counts after its quarantine.
+store now counts like a new one. `outdated-store-satisfies-inventory.md` covers outdated copies.
 
 **Tests.** `test_restore_waits_for_the_store_of_a_recorded_server` and `test_previous_store_does_not_satisfy_the_inventory`.

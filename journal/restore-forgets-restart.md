@@ -7,7 +7,8 @@ failed member could be removed without `--force`, which lets a disk that may be 
 **Cause.** Only a first registration drew a `start_epoch`. A running process that registered with the restored log got 0, as
 if it had held its roles all along. `forced-vouch-was-not-advised-after-a-restore.md` had corrected one symptom of that.
 
-**Open.** The leader could tell each process its `start_epoch`, which the process would repeat in its registrations. The
-backup's value would not do, because the restart can be later. That has not been built.
+**Fix.** The leader tells each process its `start_epoch`, and the process repeats it in its registrations. Terms only grow
+across a restore, so it stays comparable with the volumes' epochs. The backup's value would not do, because the restart
+can be later.
 
-**Tests.** `RestartBeforeRestoreTest`, whose two tests are expected to fail.
+**Tests.** `RestartBeforeRestoreTest`, whose two tests failed without the fix.

@@ -8,7 +8,6 @@ import pytest
 
 from format_fixture import SERVER_COUNT, generate_data
 from harness import MIB, REPOSITORY, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, get_store
 from test_store_damage import list_quarantined_stores, read_manifest_location, write_zeros
 
@@ -129,7 +128,6 @@ def test_upgraded_store_survives_damage_to_its_adjacent_page_copies(create_clust
     assert not any(list_quarantined_stores(store) for store in originals)
 
 
-@known_bug("a store from before 0.3.0 records neither its capacity nor its reservations")
 def test_capacity_cannot_be_lowered_below_the_reservations_during_an_upgrade(create_cluster):
     cluster = create_cluster("--servers", SERVER_COUNT, "--capacity", "128M", "--no-start")
     subprocess.run(["tar", "--extract", "--directory", cluster.directory,
@@ -146,5 +144,4 @@ def test_capacity_cannot_be_lowered_below_the_reservations_during_an_upgrade(cre
                all(server["capacity_bytes"] < 128 * MIB
                    for server in cluster.get_servers().values()),
                "every server has registered, or one has refused its store")
-    with check_known_bug():
-        assert is_start_refused()
+    assert is_start_refused()

@@ -5,7 +5,6 @@ import pytest
 from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
 from etcd_members import get_finding_messages, read_log
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import run_tool
 from test_restore_with_previous_store import wait_for_servers
 
@@ -95,7 +94,6 @@ def test_outdated_store_does_not_satisfy_the_inventory(create_cluster, is_declar
     assert len(list_quarantined_stores(cluster)) == len(SERVERS)
 
 
-@known_bug("the current store counts as a fork of its outdated copy")
 @pytest.mark.parametrize("is_confirmed", [False, True])
 def test_current_store_is_kept_after_a_restore_with_its_outdated_copy(create_cluster, is_confirmed):
     """Nothing reveals a copy that is later than the backup, until the current store returns."""
@@ -118,8 +116,7 @@ def test_current_store_is_kept_after_a_restore_with_its_outdated_copy(create_clu
     wait_until(lambda: list_quarantined_stores(cluster) or
                all(LATER_STORE_REASON in read_log(cluster, name) for name in SERVERS),
                "both current stores have registered")
-    with check_known_bug():
-        assert not list_quarantined_stores(cluster)
+    assert not list_quarantined_stores(cluster)
     wait_until(lambda: LATER_STORE_REASON in get_finding_messages(cluster), "status reports them")
 
     destroy_control_plane(cluster)

@@ -100,6 +100,9 @@ void ControlSession::send_registration() {
   }
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);
+  registration.set_start_epoch(start_epoch_);
+  if (record_.capacity_bytes == 0)
+    registration.set_unchecked_capacity_bytes(store_.get_space_usage().capacity_bytes);
   registration.set_is_empty_start(record_.is_empty_start != 0);
   *registration.mutable_seen_position() = get_seen_position();
   fill_heartbeat(*message.mutable_heartbeat());
@@ -144,6 +147,7 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
     log_event(LogLevel::kError, "registration_refused", "reason=\"{}\"", reply.message());
     return registration_timer_->start(add_jitter(runtime_, kRegistrationRetryDelay));
   }
+  start_epoch_ = reply.start_epoch();
   const uint64_t is_empty_start = reply.is_empty_start() ? 1 : 0;
   if (std::exchange(record_.is_empty_start, is_empty_start) != is_empty_start && is_accepted_)
     save_record();

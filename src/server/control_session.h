@@ -85,6 +85,7 @@ class ControlSession {
   const uint64_t incarnation_;
   bool is_accepted_ = false;
   bool is_refused_ = false;
+  uint64_t start_epoch_ = 0;  // See RegisterReply.
   uint64_t session_count_ = 0;
   DurableRecord record_;
   bool is_position_saved_ = true;

@@ -364,8 +364,9 @@ void SimulatedCluster::check_disk_record(const Disk& disk) {
   const auto has_old_copy = [&](const Store* store) {
     return store->get_disk_id() == id && !std::ranges::all_of(store->list_copies(), has_rejoined);
   };
-  // A restore records no start_epoch for a running process.
-  if (observations.rolled_back_disks.contains(id) && disk.start_epoch != Epoch{} &&
+  // A restore's records cannot show that the copies of an earlier process have rejoined.
+  if (observations.rolled_back_disks.contains(id) &&
+      get_term(disk.start_epoch) > get_state().restored_term &&
       std::ranges::all_of(disk.volumes, has_rejoined) &&
       std::ranges::none_of(server.list_stores(), has_old_copy)) {
     ++observations.counters["check.rejoined_after_rollback"];

@@ -154,7 +154,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   }
 
   if (stall == Stall::kPair) {
-    // A restore loses the start_epoch of a running process, but not the truncation of its copy.
+    // A restore draws a new truncation_epoch for a running process.
     if (find_waiting_member(state, disks, volume) != nullptr)
       return explain_unavailability(state, disks, volume, lacks_candidate);
     if (lacks_candidate && has_diverged_spare(state, disks, volume)) return kDivergedSpareHealth;

@@ -1,6 +1,7 @@
 #include "control/membership/registrar.h"
 
 #include "common/log.h"
+#include "common/quantities.h"
 #include "common/seeded_bug.h"
 #include "control/membership/last_copy_check.h"
 #include "control/restore/restore_guards.h"
@@ -43,6 +44,21 @@ bool has_successor(const ClusterState& state, const Disk& disk) {
            other->loop_index == disk.loop_index && !other->is_placeholder &&
            !has_started_empty(state, *other);
   });
+}
+
+// Any other store knows its previous capacity, so its server makes this check at its start.
+Result<> check_upgraded_capacity(const proto::Register& registration, const Disk& disk) {
+  const uint64_t capacity_bytes = registration.unchecked_capacity_bytes();
+  if (capacity_bytes == 0 || disk.reserved_bytes <= capacity_bytes ||
+      disk.capacity_bytes <= capacity_bytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "capacity and loops leave {} for copies in loop {}, formerly {}, but its "
+                    "volumes have reserved {}: restore the earlier values, and drain the server "
+                    "before this change",
+                    format_size(capacity_bytes), disk.loop_index, format_size(disk.capacity_bytes),
+                    format_size(disk.reserved_bytes));
 }
 
 // Such a disk cannot return, because every member that is not lost has a recorded copy. An
@@ -189,14 +205,17 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
 
   const Result<> is_current = check_store_is_current(message, disk);
   if (is_current) {
+    RETURN_IF_ERROR(check_upgraded_capacity(message.registration(), disk));
     record_process(connection, message);
-  } else if (is_at_other_address) {
+    return {};
+  }
+  RETURN_IF_ERROR(check_no_skipped_changes(disk, message));
+  if (is_at_other_address) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the store at {} is an outdated duplicate of the one at {}; delete it ({})",
                       description.address(), disk.address, is_current.error().message);
-  } else {
-    retire_disk(disk, connection, is_current.error().message);
   }
+  retire_disk(disk, connection, is_current.error().message);
   return {};
 }
 
@@ -219,6 +238,7 @@ Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::Ser
   if (is_foreign && is_needed) return make_foreign_disk_error(disk);
   const Result<> is_current = check_store_is_current(message, disk);
   if (!is_current && !is_bug_seeded("old_lost_disk_returns")) {
+    RETURN_IF_ERROR(check_no_skipped_changes(disk, message));
     retire_disk(disk, connection, is_current.error().message);
     return {};
   }
@@ -350,7 +370,12 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   disk_entry.mutable_description()->DiscardUnknownFields();
   disk_entry.set_incarnation(heartbeat.incarnation());
   disk_entry.set_position(heartbeat.durable_position());
-  if (is_first) disk_entry.set_start_epoch(to_integer(context_.allocate_epoch()));
+  disk_entry.set_start_epoch(is_first ? to_integer(context_.allocate_epoch())
+                                      : message.registration().start_epoch());
+  if (is_from_before_restore(message.registration(), context_.state.restored_term)) {
+    disk_entry.set_restored_position(heartbeat.durable_position());
+    disk_entry.set_restored_term(context_.state.restored_term);
+  }
   if (is_empty_start && context_.state.is_restore_unconfirmed)
     disk_entry.set_empty_start_term(context_.state.term);
   *disk_entry.mutable_truncated_volumes() = message.registration().truncated_volumes();

@@ -26,6 +26,7 @@ void ServerSessions::open_session(const Disk& disk, ConnectionId connection, boo
   const ClusterState& state = context_.state;
   proto::RegisterReply& reply = *get_outbox(disk).mutable_register_reply();
   reply.set_cluster_id(state.cluster_id);
+  reply.set_start_epoch(to_integer(disk.start_epoch));
   reply.set_is_empty_start(state.is_restore_unconfirmed &&
                            disk.empty_start_term > state.restored_term);
   if (is_urgent) {

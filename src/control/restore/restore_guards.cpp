@@ -82,4 +82,22 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
       format_names(missing_names, kMaxListedServerCount));
 }
 
+bool is_from_before_restore(const proto::Register& registration, uint64_t restored_term) {
+  return restored_term != 0 && registration.seen_position().term() <= restored_term;
+}
+
+Result<> check_no_skipped_changes(const Disk& disk, const proto::ServerMessage& message) {
+  const uint64_t position = message.heartbeat().durable_position();
+  if (!is_from_before_restore(message.registration(), disk.restored_term) ||
+      position <= disk.restored_position) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "its store has changes that the restore has not seen, because that used an "
+      "outdated copy at position {}, not {}: keep this store, which may have the only "
+      "copy of acknowledged writes, and repeat the restore with it as in the runbook",
+      disk.restored_position, position);
+}
+
 }  // namespace buddy

@@ -27,4 +27,10 @@ bool has_started_empty(const ClusterState& state, const Disk& disk);
 Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request,
                                 const std::map<std::string, uint32_t>& loop_counts);
 
+// Whether the registering store has seen no leader after `restored_term`. False if that is 0.
+bool is_from_before_restore(const proto::Register& registration, uint64_t restored_term);
+// `message` registers a store that is not the latest recorded state of `disk`. Fails if the restore
+// has continued from an outdated copy of that store, which therefore must not be quarantined.
+Result<> check_no_skipped_changes(const Disk& disk, const proto::ServerMessage& message);
+
 }  // namespace buddy

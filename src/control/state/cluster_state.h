@@ -144,9 +144,13 @@ struct Disk {
   Epoch truncation_epoch{};
   // Those with CopyState::has_proven_loss at that time.
   std::set<VolumeId> proven_loss_volumes;
-  // The term in which it joined with a new store and without a recorded predecessor, or 0. After a
-  // restore, its server may have another store that is only not mounted.
+  // The term in which it joined an unconfirmed restore with a new or former store, or 0. Its
+  // server may have another store that is only not mounted.
   uint64_t empty_start_term = 0;
+  // The store's position when it first registered after a restore, and that restore's
+  // ClusterState::restored_term, or 0.
+  uint64_t restored_position = 0;
+  uint64_t restored_term = 0;
   bool is_lost = false;
   // It has never registered, and is recorded as lost only because a volume names it as a member.
   // The server and the addresses are those of the other member.

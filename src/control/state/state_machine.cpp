@@ -465,6 +465,10 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   disk.proven_loss_volumes.clear();
   for (const uint64_t volume : entry.proven_loss_volumes())
     disk.proven_loss_volumes.insert(VolumeId{volume});
+  if (entry.restored_term() != 0) {
+    disk.restored_position = entry.restored_position();
+    disk.restored_term = entry.restored_term();
+  }
   disk.empty_start_term = std::max(disk.empty_start_term, entry.empty_start_term());
   disk.truncation_epoch = Epoch{entry.truncation_epoch()};
   disk.start_position = entry.start_position();

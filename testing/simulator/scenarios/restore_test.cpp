@@ -104,8 +104,6 @@ TEST_F(RestoreScenarioTest, VolumeThatFailedOverReplaysOnlyItsChanges) {
 // Both members restart before the restore, and cannot compare their logs before the buddy fails.
 class RestartBeforeRestoreTest : public RestoreScenarioTest {
  protected:
-  static constexpr const char* kCause = "a restore loses the start_epoch of a running process";
-
   void SetUp() override {
     start_with_backup();
     partition_processes(*old_primary, *old_buddy);
@@ -125,7 +123,6 @@ class RestartBeforeRestoreTest : public RestoreScenarioTest {
 
 TEST_F(RestartBeforeRestoreTest, VouchReleasesTheWaitingMember) {
   const proto::WaitingDisks disks = list_waiting_disks();
-  if (disks.disks().empty()) return check_known_failure(/*is_correct=*/false, kCause);
   ASSERT_EQ(disks.disks_size(), 1);
   EXPECT_EQ(disks.disks(0).server_name(), old_primary->get_name());
   ASSERT_TRUE(vouch_for_disks(disks));
@@ -134,7 +131,7 @@ TEST_F(RestartBeforeRestoreTest, VouchReleasesTheWaitingMember) {
 }
 
 TEST_F(RestartBeforeRestoreTest, PartnerOfTheWaitingMemberCannotBeRemoved) {
-  check_known_failure(!set_mode(*old_buddy, proto::MODE_REMOVED), kCause);
+  EXPECT_FALSE(set_mode(*old_buddy, proto::MODE_REMOVED));
 }
 
 TEST_F(RestoreScenarioTest, VolumeThatLeftBothMembersRecovers) {
