@@ -165,7 +165,7 @@ void RouteDirectory::refuse_answers(const proto::RouteUpdate& update) {
   const auto error = make_error(
       ErrorCode::kFailedPrecondition,
       "the controllers lead another cluster than that of this client's open volumes: restore "
-      "the control plane, or close those volumes");
+      "the control plane, or restart this client or gateway");
   for (const proto::Route& route : update.routes()) {
     if (!route.name().empty()) handle_answer(route.name(), error);
   }

@@ -136,7 +136,7 @@ TEST_F(FleetSimulationTest, UnbudgetedFullCopiesCauseAStorm) {
   scenario_.settings.set_is_latency_feedback_enabled(false);
   scenario_.zone_bytes_per_second = 200 * kMiB;
   // Evenly spread copies saturate the zone's link before any server reaches its budget.
-  scenario_.settings.set_zone_bytes_per_second(100 * kMiB);
+  scenario_.settings.set_zone_bytes_per_second(50 * kMiB);
   scenario_.run_time = 30s;
   add_event({.start_time = 10s, .zone_index = 1});
   const auto report = run_fleet_simulation(scenario_);
