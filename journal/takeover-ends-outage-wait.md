@@ -6,6 +6,7 @@ stopped. Its successor started a full copy of each of that zone's volumes, long 
 **Cause.** A new planner looks for a mass outage before it has classified any disk, so it finds none. It then expires the absent
 disks by the standby's own absence times, and expired disks do not count toward a mass outage.
 
-**Fix.** None yet.
+**Fix.** In a term's first check, an absent disk counts unless `outage_wait_seconds` have passed, or the log shows that its wait has
+ended. A takeover after the outage still cuts short the extra wait of the servers that have not returned.
 
 **Test.** `test_new_leader_starts_no_full_copy_during_a_mass_outage`.

@@ -4,12 +4,10 @@ import time
 
 from control_plane import has_finding
 from harness import MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 
 SERVER_WAIT_SECONDS = 3
 
 
-@known_bug("a new leader expires the absent disks before it detects the mass outage")
 def test_new_leader_starts_no_full_copy_during_a_mass_outage(create_cluster):
     cluster = create_cluster("--servers", 6)
     cluster.create_volume("disk", "4M")
@@ -28,7 +26,6 @@ def test_new_leader_starts_no_full_copy_during_a_mass_outage(create_cluster):
     wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0,
                "another controller leads")
     time.sleep(2)
-    with check_known_bug():
-        wait_until(lambda: has_finding(cluster, "mass_outage"),
-                   "the new leader reports the mass outage", timeout_seconds=5)
-        assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+    wait_until(lambda: has_finding(cluster, "mass_outage"),
+               "the new leader reports the mass outage")
+    assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0

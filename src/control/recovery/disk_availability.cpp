@@ -20,6 +20,8 @@ constexpr size_t kMinMassOutageServers = 2;
 constexpr Duration kReplacedDiskWait = 30s;
 constexpr Duration kMinReplayDeadline = 30s;
 constexpr seconds kAbsenceRecordInterval = 5s;
+// A controller that has just started has not heard the running disks yet.
+constexpr Duration kMinInheritedAbsence = 2s;
 // Longer than the back-off and the hold-down between two attempts of a volume.
 constexpr Duration kFailedJoinLifetime = 2min;
 
@@ -99,13 +101,27 @@ void AvailabilityTracker::detect_partition(MonotonicTime now) {
   }
 }
 
+// Before its first classification, a disk counts if the previous leader can still have awaited it.
+// Otherwise a takeover would apply the shorter wait to a mass outage, and so end it.
+bool AvailabilityTracker::is_awaited(const Disk& disk, MonotonicTime now) const {
+  const Entry& entry = entries_[disk.index];
+  if (entry.recorded_absence) return entry.availability.availability == Availability::kAwaited;
+  const ClusterState& state = context_.get_state();
+  const auto record = state.absence_seconds.find(disk.id);
+  const bool has_expired =
+      record != state.absence_seconds.end() && seconds(record->second) + kAbsenceRecordInterval >
+                                                   seconds(state.settings.server_wait_seconds());
+  const MonotonicTime absence_time = context_.get_disk_status(disk.id).change_time;
+  return !has_expired && now >= absence_time + kMinInheritedAbsence &&
+         now < absence_time + seconds(state.settings.outage_wait_seconds());
+}
+
 void AvailabilityTracker::detect_mass_outage(MonotonicTime now) {
   const ClusterState& state = context_.get_state();
   std::set<uint32_t> absent_servers;
   for (const uint32_t index : unsettled_indexes_) {
     const Disk& disk = *state.disks_by_index[index];
-    if (entries_[index].availability.availability == Availability::kAwaited &&
-        !context_.get_disk_status(disk.id).is_reachable && !disk.is_lost) {
+    if (is_awaited(disk, now) && !context_.get_disk_status(disk.id).is_reachable && !disk.is_lost) {
       absent_servers.insert(disk.server->index);
     }
   }

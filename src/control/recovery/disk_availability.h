@@ -84,6 +84,7 @@ class AvailabilityTracker {
   };
 
   const Entry& get_entry(DiskId disk) const;
+  bool is_awaited(const Disk& disk, MonotonicTime now) const;
   void detect_mass_outage(MonotonicTime now);
   void detect_partition(MonotonicTime now);
   void classify_disk(const Disk& disk, MonotonicTime now);
