@@ -21,7 +21,8 @@ void AttachState::authorize_request(ClientRequest& request, MonotonicTime submit
   request.owner = standby_claim_ ? standby_claim_->owner : moved_owner_;
   request.flags |= (is_forced_ && request.operation == Operation::kAttach ? kForceFlag : 0) |
                    (is_reader_ ? kReaderFlag : 0) | (is_standby() ? kStandbyFlag : 0) |
-                   (moved_owner_ != 0 ? kMovedOwnerFlag : 0);
+                   (moved_owner_ != 0 ? kMovedOwnerFlag : 0) |
+                   (moved_owner_ != 0 && is_moved_standby_ ? kMovedStandbyFlag : 0);
   if (!is_within_writer_wait(submit_time)) return;
   if (writer_wait_duration_ >= kClientPresenceTimeout) request.flags |= kDetachWaitExpiredFlag;
   if (absence_duration_ >= kClientPresenceTimeout) request.flags |= kWaitExpiredFlag;

@@ -36,8 +36,11 @@ class AttachState {
   bool handle_attach_refusal(const ClientReply& reply);
   bool handle_detach_success(const ClientReply& reply);
   void handle_attach_success(const ClientReply& reply, ByteSpan payload);
-  // See kMovedOwnerFlag. 0 clears it.
-  void set_moved_owner(uint64_t owner) { moved_owner_ = owner; }
+  // See kMovedOwnerFlag and kMovedStandbyFlag. An `owner` of 0 clears both.
+  void set_moved_owner(uint64_t owner, bool is_standby) {
+    moved_owner_ = owner;
+    is_moved_standby_ = is_standby;
+  }
   // The next detach is the last request.
   void stop_reading() {
     is_reader_ = false;
@@ -69,6 +72,7 @@ class AttachState {
   // The volume's latest known owner number.
   uint64_t owner_ = 0;
   uint64_t moved_owner_ = 0;
+  bool is_moved_standby_ = false;
   Duration writer_wait_duration_{};  // See kDetachWaitExpiredFlag.
   // See kWaitExpiredFlag. Empty while a writer is connected.
   std::optional<Duration> absence_duration_;

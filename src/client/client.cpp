@@ -97,8 +97,9 @@ class VolumeHandle final : public OpenVolume, public ReadSession {
                       .flags = (is_idle ? kIdleFlag : 0) | (has_no_writer ? kNoWriterFlag : 0)});
   }
 
-  void announce_moved_owner(uint64_t owner, Callback<AttachmentStatus> callback) override {
-    session_->set_moved_owner(owner);
+  void announce_moved_owner(uint64_t owner, bool is_standby,
+                            Callback<AttachmentStatus> callback) override {
+    session_->set_moved_owner(owner, is_standby);
     session_->submit({.operation = Operation::kInspect,
                       .callback = std::move(callback),
                       .flags = session_->get_idle_flags()});

@@ -199,8 +199,10 @@ class OpenVolume : public AttachedVolume {
   virtual void inspect_attachment(bool is_idle, bool has_no_writer,
                                   Callback<AttachmentStatus> callback) = 0;
   // Sets kMovedOwnerFlag on all later requests, or clears it if `owner` is 0, and sends one.
-  // That repeats the latest request's `is_idle` and `has_no_writer`.
-  virtual void announce_moved_owner(uint64_t owner, Callback<AttachmentStatus> callback) = 0;
+  // That repeats the latest request's `is_idle` and `has_no_writer`. For `is_standby`, see
+  // kMovedStandbyFlag.
+  virtual void announce_moved_owner(uint64_t owner, bool is_standby,
+                                    Callback<AttachmentStatus> callback) = 0;
   // See kRequestReconnect. The handler must not destroy the volume.
   virtual void set_reconnect_handler(std::function<void()> handler) = 0;
 };

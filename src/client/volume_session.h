@@ -45,7 +45,9 @@ class VolumeSession final : public ServerLink::User,
   void submit(VolumeRequest request);
   // See OpenVolume.
   void abandon_writes() { abandon_time_ = context_.runtime.get_time(); }
-  void set_moved_owner(uint64_t owner) { attach_.set_moved_owner(owner); }
+  void set_moved_owner(uint64_t owner, bool is_standby) {
+    attach_.set_moved_owner(owner, is_standby);
+  }
   // Drops the requests without their callbacks, and detaches in the background.
   void release();
   // Fails the current and all later requests, and stops using the network.

@@ -124,6 +124,8 @@ inline constexpr uint32_t kDetachWaitExpiredFlag = 256;
 // and has not written through it. Until a request without this flag, the reader keeps other writers
 // out while that owner is the last.
 inline constexpr uint32_t kMovedOwnerFlag = 512;
+// With kMovedOwnerFlag: every such session of this reader got its claim under a handover permit.
+inline constexpr uint32_t kMovedStandbyFlag = 1024;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {

@@ -18,7 +18,8 @@ struct Export {
 
   // The rest belongs to WriteArbiter. Writes may be submitted under this owner number, if not 0.
   uint64_t writing_owner = 0;
-  uint64_t moved_owner = 0;  // The last one that was announced.
+  uint64_t moved_owner = 0;       // The last one that was announced.
+  bool is_moved_standby = false;  // Announced with moved_owner.
   bool is_attaching = false;
   bool needs_detach = false;
 };

@@ -18,7 +18,7 @@ bool is_client_present(const GatewayOptions& options, const Session& session) {
 
 void announce_moved_owner(const std::shared_ptr<Export>& target) {
   // The volume owns this callback, which must therefore not own the export.
-  target->volume->announce_moved_owner(target->moved_owner,
+  target->volume->announce_moved_owner(target->moved_owner, target->is_moved_standby,
                                        [weak_target = std::weak_ptr(target)](const auto& status) {
                                          if (status || !is_retryable(status.error().code)) return;
                                          if (const auto retained = weak_target.lock())
@@ -62,9 +62,14 @@ void WriteArbiter::update_idle_holder(const std::shared_ptr<Session>& session,
 void WriteArbiter::update_moved_owner(const std::string& volume_name,
                                       const std::shared_ptr<Export>& target) {
   if (is_retaining_) return;
-  const uint64_t owner =
-      list_moved_writers(volume_name, *target).empty() ? 0 : target->data->get_info().owner;
-  if (std::exchange(target->moved_owner, owner) != owner) announce_moved_owner(target);
+  const SessionList writers = list_moved_writers(volume_name, *target);
+  const uint64_t owner = writers.empty() ? 0 : target->data->get_info().owner;
+  const auto has_permit = [](const auto& writer) { return writer->record.claim.is_under_permit(); };
+  const bool is_standby = !writers.empty() && std::ranges::all_of(writers, has_permit);
+  if (target->moved_owner == owner && target->is_moved_standby == is_standby) return;
+  target->moved_owner = owner;
+  target->is_moved_standby = is_standby;
+  announce_moved_owner(target);
 }
 
 void WriteArbiter::start_attach(const Attach& attach) {

@@ -173,7 +173,8 @@ class MemoryVolume final : public OpenVolume {
     });
   }
 
-  void announce_moved_owner(uint64_t /*owner*/, Callback<AttachmentStatus> callback) override {
+  void announce_moved_owner(uint64_t /*owner*/, bool /*is_standby*/,
+                            Callback<AttachmentStatus> callback) override {
     control_executor_.post([=] { callback(AttachmentStatus{}); });
   }
 

@@ -293,7 +293,8 @@ void AttachFence::record_moved_owner(const PendingRequest& request) {
   if (!is_current && !moved_owners_.contains(request.client)) return;
   MovedOwner& entry = moved_owners_[request.client];
   if (header.connection_number < entry.connection_number) return;
-  entry = {header.connection_number, is_current ? header.owner : 0};
+  entry = {header.connection_number, is_current ? header.owner : 0,
+           has_flag(header, kMovedStandbyFlag)};
 }
 
 std::vector<ClientId> AttachFence::list_moved_owner_clients() const {
@@ -776,7 +777,9 @@ bool AttachFence::has_owner_moved_without_permit() const {
 }
 
 bool AttachFence::may_have_other_moved_owner(ClientId client) const {
-  const auto is_other = [&](ClientId moved) { return moved != client && may_be_connected(moved); };
+  const auto is_other = [&](ClientId moved) {
+    return moved != client && !moved_owners_.at(moved).is_standby && may_be_connected(moved);
+  };
   return (is_discovering_clients() || std::ranges::any_of(list_moved_owner_clients(), is_other)) &&
          has_owner_moved_without_permit();
 }

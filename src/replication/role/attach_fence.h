@@ -121,7 +121,8 @@ class AttachFence {
 
   struct MovedOwner {
     uint64_t connection_number = 0;
-    uint64_t owner = 0;  // 0 after a request without kMovedOwnerFlag.
+    uint64_t owner = 0;       // 0 after a request without kMovedOwnerFlag.
+    bool is_standby = false;  // See kMovedStandbyFlag.
   };
 
   void record_moved_owner(const PendingRequest& request);
