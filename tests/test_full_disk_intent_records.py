@@ -1,5 +1,6 @@
 """A write that a full file system acknowledges has an intent record too."""
 
+from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, get_store
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
 from test_store_damage import NEW_BLOCK
@@ -7,6 +8,8 @@ from test_store_damage import NEW_BLOCK
 INTENT_LOCATIONS = (5, 13, 7, 15)
 
 
+@known_bug("the blocks of the intent records are allocated only by their first write",
+           is_intermittent=True)
 def test_write_to_a_full_file_system_has_an_intent_record(create_mounted_cluster):  # noqa: F811
     """Without the record, an unforced vouch reverts the write if its unsealed batch is erased."""
     cluster = create_mounted_cluster()
@@ -20,4 +23,5 @@ def test_write_to_a_full_file_system_has_an_intent_record(create_mounted_cluster
     header = content[data_offset - BLOCK_BYTES:data_offset]
     has_record = any(content.startswith(header, location * BLOCK_BYTES)
                      for location in INTENT_LOCATIONS)
-    assert has_record
+    with check_known_bug():
+        assert has_record

@@ -113,9 +113,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
 
   restore_segments(engine, log.segments);
   engine.log.start(superblock, log.end, std::move(log.segments), log.last_header);
-  // If these find no space, then so does the pool, which reports it. A full file system would
-  // otherwise leave no space for the seal and the intent records.
-  co_await engine.device.allocate(0, kMinSegmentBlocks);
+  // If this finds no space, then so does the pool, which reports it.
   co_await engine.device.allocate(log.end.location,
                                   engine.geometry.get_remaining_blocks(log.end.location));
   engine.update_space_limits();

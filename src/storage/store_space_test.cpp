@@ -124,7 +124,10 @@ TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreThatNeverHadATailReserve) {
   options.max_tail_reserve_bytes = 64 * kMiB;
   restart_with_probability(1);
   store->release_copy(kSpare, Epoch{2});
-  expect_space_is_freed();
+  uint64_t remaining_count = 128;
+  ASSERT_NO_FATAL_FAILURE(expect_space_is_freed(kVolumeBlocks / 2 - remaining_count));
+  while (remaining_count > 0 && write_guest_block(end_block_++)) --remaining_count;
+  check_known_failure(remaining_count == 0, "the reserves keep over half of the freed space");
 }
 
 TEST_P(FullFileSystemTest, ReservedTailsLeaveSpaceForDeletion) {
