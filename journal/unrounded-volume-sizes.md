@@ -6,6 +6,6 @@
 
 **Cause.** The clone command does not use `parse_volume_size`, which deliberately takes a number of bytes as exact.
 
-**Fix.** Not attempted.
+**Fix.** `volume clone` uses that function too, and `B` counts as a unit.
 
-**Test.** `test_every_volume_size_with_a_unit_is_rounded` is expected to fail.
+**Test.** `test_every_volume_size_with_a_unit_is_rounded`.

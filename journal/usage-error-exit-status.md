@@ -6,6 +6,6 @@
 
 **Cause.** Only the parser's errors get the status 2. These commands check their arguments when they run.
 
-**Fix.** Not attempted.
+**Fix.** Commands check their arguments in `Command::check_arguments`, before they read a configuration or connect. Its errors give the status 2.
 
-**Test.** `test_invalid_combination_of_arguments_exits_with_2` is expected to fail.
+**Test.** `test_invalid_combination_of_arguments_exits_with_2`.

@@ -6,7 +6,6 @@ import subprocess
 import pytest
 
 from harness import BUDDY, GIB, REPOSITORY, get_error, run_buddy
-from known_bugs import check_known_bug, known_bug
 
 
 @pytest.mark.parametrize("arguments, expected_text", [
@@ -54,18 +53,15 @@ def test_names_sizes_and_flags_on_a_cluster(cluster):
             assert file.read().endswith(".toml\0--restore\0")
 
 
-@known_bug("a usage error that the command finds after parsing exits with 1")
 def test_invalid_combination_of_arguments_exits_with_2(create_cluster):
     cluster = create_cluster("--servers", 3)
     commands = ["budget set", "control confirm-names", "vouch --clear-report --force",
                 "settings set x"]
     statuses = {cluster.run(*command.split(), check=False).returncode for command in commands}
     assert statuses <= {1, 2}
-    with check_known_bug():
-        assert statuses == {2}
+    assert statuses == {2}
 
 
-@known_bug("the size of a clone, and a size with the unit B, are refused instead of rounded")
 def test_every_volume_size_with_a_unit_is_rounded(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk", "1M")
@@ -74,8 +70,7 @@ def test_every_volume_size_with_a_unit_is_rounded(create_cluster):
     results = [cluster.run(*command.split(), check=False) for command in commands]
     errors = [result.stderr for result in results if result.returncode != 0]
     assert all("512" in error for error in errors)
-    with check_known_bug():
-        assert errors == []
+    assert errors == []
 
 
 def test_home_directory_is_expanded_after_an_equals_sign(scratch_directory, monkeypatch):

@@ -143,6 +143,17 @@ class BenchCommand : public Command {
                      "Record every request in this file (48 bytes each)");
   }
 
+  Result<> check_arguments() const override {
+    if (!bench_.volume_names.empty() || (!prefix_.empty() && volume_count_ > 0)) return {};
+    if (volume_count_ == 0 || volume_count_ > kMaxTemporaryVolumeCount || bench_.slice_count != 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--count {} --slice-count {}: without --prefix, expected 1 to {} volumes "
+                        "and one slice",
+                        volume_count_, bench_.slice_count, kMaxTemporaryVolumeCount);
+    }
+    return {};
+  }
+
   Result<> run(const GlobalOptions& global) override {
     const auto config = global.get_config_path().and_then(load_client_config);
     RETURN_IF_ERROR(config);
@@ -161,12 +172,6 @@ class BenchCommand : public Command {
   }
 
   Result<> run_on_temporary_volumes(const GlobalOptions& global) {
-    if (volume_count_ == 0 || volume_count_ > kMaxTemporaryVolumeCount || bench_.slice_count != 1) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--count {} --slice-count {}: without --prefix, expected 1 to {} volumes "
-                        "and one slice",
-                        volume_count_, bench_.slice_count, kMaxTemporaryVolumeCount);
-    }
     prefix_ = fmt::format("bench-{:08x}-", std::random_device()());
     add_numbered_volumes();
     RETURN_IF_ERROR(create_volumes(global.config_path, bench_.volume_names, volume_bytes_));

@@ -84,7 +84,7 @@ class UpCommand : public ClusterCommand {
     options.add_duration("--timeout", timeout_, "How long to wait until volumes can be created");
   }
 
-  Result<> run(const GlobalOptions& global) override {
+  Result<> check_arguments() const override {
     const uint32_t server_count = topology_.server_count.value_or(kDefaultLocalServerCount);
     if (server_count < 2 || server_count > kMaxServerCount) {
       return make_error(ErrorCode::kInvalidArgument, "--servers {}: expected 2 to {}", server_count,
@@ -93,6 +93,10 @@ class UpCommand : public ClusterCommand {
     if (topology_.servers_per_rack == 0) {
       return make_error(ErrorCode::kInvalidArgument, "--servers-per-rack 0: expected at least 1");
     }
+    return {};
+  }
+
+  Result<> run(const GlobalOptions& global) override {
     for (const auto& [key, value] : {std::pair("capacity", capacity_bytes_),
                                      {"cache", cache_bytes_},
                                      {"loops", loop_count_}}) {

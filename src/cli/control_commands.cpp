@@ -218,9 +218,13 @@ class ConfirmNamesCommand : public ConfirmationCommand {
     options.add_flag("--all", is_all_, "Every volume that `volume list` shows now");
   }
 
-  Result<> execute() override {
+  Result<> check_arguments() const override {
     if (names_.empty() != is_all_)
       return make_error(ErrorCode::kInvalidArgument, "pass either NAME or --all");
+    return {};
+  }
+
+  Result<> execute() override {
     proto::AdminRequest request;
     proto::NameSelection& selection = *request.mutable_confirm_restore()->mutable_names();
     selection.mutable_names()->Assign(names_.begin(), names_.end());

@@ -28,11 +28,15 @@ class CompletionCommand : public Command {
     options.add("SHELL", shell_, "bash or zsh").set_required();
   }
 
-  Result<> run(const GlobalOptions& /*global*/) override {
+  Result<> check_arguments() const override {
     if (shell_ != "bash" && shell_ != "zsh") {
       return make_error(ErrorCode::kInvalidArgument, "invalid shell '{}': expected bash or zsh",
                         shell_);
     }
+    return {};
+  }
+
+  Result<> run(const GlobalOptions& /*global*/) override {
     if (shell_ == "zsh") fmt::print("autoload -U +X bashcompinit && bashcompinit\n");
     fmt::print("{}", generate_bash_completion());
     return {};

@@ -39,11 +39,15 @@ class BudgetSetCommand : public BudgetShowCommand {
     options.add_rate("--zone", zone_rate_, "Per zone link");
   }
 
-  Result<> execute() override {
+  Result<> check_arguments() const override {
     if (!server_rate_ && !rack_rate_ && !zone_rate_) {
       return make_error(ErrorCode::kInvalidArgument,
                         "give at least one of --server, --rack, --zone");
     }
+    return {};
+  }
+
+  Result<> execute() override {
     proto::AdminRequest request;
     proto::ClusterSettings& changes = *request.mutable_update_settings();
     if (server_rate_) changes.set_server_bytes_per_second(*server_rate_);
@@ -81,12 +85,19 @@ class SettingsSetCommand : public SettingsShowCommand {
         .set_required();
   }
 
-  Result<> execute() override {
+  Result<> check_arguments() const override {
+    RETURN_IF_ERROR(parse_assignments());
+    return {};
+  }
+
+  Result<> execute() override { return update_settings(*parse_assignments()); }
+
+  Result<proto::ClusterSettings> parse_assignments() const {
     proto::ClusterSettings changes;
     for (const std::string& assignment : assignments_) {
       RETURN_IF_ERROR(parse_setting_assignment(assignment, changes));
     }
-    return update_settings(changes);
+    return changes;
   }
 
   std::vector<std::string> assignments_;

@@ -6,6 +6,7 @@
 #include "admin/admin_json.h"
 #include "admin/snapshot_requests.h"
 #include "cli/admin_command.h"
+#include "cli/volume_size.h"
 #include "command_line/output.h"
 
 namespace buddy {
@@ -68,7 +69,8 @@ class CloneCommand : public SnapshotCommand {
   void declare_options(OptionList& options) override {
     SnapshotCommand::declare_options(options);
     options.add("NEW", name_, "The new volume's name").set_required();
-    options.add_size("--size", size_bytes_, "Size, if larger than the snapshot's");
+    options.add_parsed("--size", size_bytes_, "Size, if larger than the snapshot's", "SIZE",
+                       parse_volume_size, format_size);
     options.add("--zone", zone_, "Preferred zone of the primary");
   }
 

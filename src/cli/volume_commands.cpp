@@ -6,6 +6,7 @@
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
+#include "cli/volume_size.h"
 #include "cli/volume_traffic.h"
 #include "command_line/output.h"
 #include "rpc/validation.h"
@@ -16,15 +17,6 @@ namespace {
 constexpr uint64_t kCreateBatchSize = 10'000;
 // `volume show` must stay quick while the primary is unreachable.
 constexpr Duration kInspectionTimeout = 500ms;
-
-// A size with a unit, such as 1.1G, is rounded up to whole sectors. A number of bytes is exact.
-Result<uint64_t> parse_volume_size(const std::string& text) {
-  return parse_size(text).map([&](uint64_t size_bytes) {
-    const bool has_unit = text.find_first_of("KMGTPEkmgtpe") != std::string::npos;
-    return has_unit ? divide_rounding_up(size_bytes, kVolumeSizeUnitBytes) * kVolumeSizeUnitBytes
-                    : size_bytes;
-  });
-}
 
 std::string format_state(proto::VolumeState state) {
   return format_enum_name(proto::VolumeState_Name(state));
@@ -177,10 +169,14 @@ class CreateCommand : public VolumeCommand {
     declare_limits(options);
   }
 
+  Result<> check_arguments() const override {
+    if (count_ == 0U)
+      return make_error(ErrorCode::kInvalidArgument, "--count 0: expected at least 1");
+    return {};
+  }
+
   Result<> execute() override {
     const uint64_t count = count_.value_or(1);
-    if (count == 0)
-      return make_error(ErrorCode::kInvalidArgument, "--count 0: expected at least 1");
     for (uint64_t first_index = 0; first_index < count; first_index += kCreateBatchSize) {
       report_progress(fmt::format("created {} of {} volumes", first_index, count));
       auto reply = call(make_request(first_index, std::min(count, first_index + kCreateBatchSize)));
@@ -384,10 +380,14 @@ class LimitCommand : public VolumeCommand {
     declare_limits(options);
   }
 
-  Result<> execute() override {
+  Result<> check_arguments() const override {
     if (!max_operations_per_second_ && !max_bytes_per_second_) {
       return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
     }
+    return {};
+  }
+
+  Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_set_volume_limits()->set_name(name_);
     set_limits(*request.mutable_set_volume_limits());

@@ -52,9 +52,13 @@ class TopCommand : public AdminCommand {
     options.add("--count", count_, "How many volumes to list, at most 10000");
   }
 
-  Result<> execute() override {
+  Result<> check_arguments() const override {
     if (count_ == 0)
       return make_error(ErrorCode::kInvalidArgument, "--count 0: expected at least 1");
+    return {};
+  }
+
+  Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_top_volumes()->set_order(order_);
     request.mutable_top_volumes()->set_limit(count_);

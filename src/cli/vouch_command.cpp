@@ -34,6 +34,14 @@ class VouchCommand : public AdminCommand {
                      "Only clear the finding writes_possibly_lost of earlier vouches");
   }
 
+  Result<> check_arguments() const override {
+    if (clears_report_ && (is_dry_run_ || is_forced_ || !names_.empty())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--clear-report takes neither NAME nor --dry-run nor --force");
+    }
+    return {};
+  }
+
   Result<> execute() override {
     if (clears_report_) return clear_report();
     Result<> result = list_disks(kAnswerTimeout);
@@ -55,10 +63,6 @@ class VouchCommand : public AdminCommand {
   }
 
   Result<> clear_report() {
-    if (is_dry_run_ || is_forced_ || !names_.empty()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--clear-report takes neither NAME nor --dry-run nor --force");
-    }
     proto::AdminRequest request;
     request.mutable_clear_saved_tails();
     RETURN_IF_ERROR(call(request));

@@ -44,6 +44,8 @@ class Command {
   virtual void declare_options(OptionList& /*options*/) {}
   // A command that parses its own arguments, --help included, returns where to store them.
   virtual std::vector<std::string>* get_unparsed_arguments() { return nullptr; }
+  // Checks the parsed arguments before `run`. An error is a usage error, and gives exit status 2.
+  virtual Result<> check_arguments() const { return {}; }
   // An error is printed on standard error and gives exit status 1.
   virtual Result<> run(const GlobalOptions& global) = 0;
 };

@@ -164,6 +164,10 @@ int run_program(int argument_count, char** arguments, bool is_json_requested) {
     return kUsageExitStatus;
   }
   if (auto* unparsed = selected->command->get_unparsed_arguments()) *unparsed = parser.remaining();
+  if (const Result<> checked = selected->command->check_arguments(); !checked) {
+    print_error(checked.error(), global.is_json);
+    return kUsageExitStatus;
+  }
   Result<> result = selected->command->run(global);
   if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && result) {
     result = make_error(ErrorCode::kIoError, "cannot write the standard output: {}",
