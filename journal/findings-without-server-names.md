@@ -7,6 +7,6 @@
 
 **Cause.** These messages are built from counts. `servers_down` and `volume show` have the names.
 
-**Fix.** Not attempted.
+**Fix.** `restarted_servers_wait`, the only one that asks to start particular servers, names up to ten absent partners.
 
-**Test.** `test_finding_names.py` is expected to fail.
+**Test.** `test_finding_names.py`.

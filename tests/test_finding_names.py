@@ -1,10 +1,8 @@
 """A finding names the servers that the operator must act on."""
 
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 
 
-@known_bug("restarted_servers_wait gives only the number of volumes")
 def test_finding_names_the_absent_partner_of_a_restarted_server(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk", "1M")
@@ -19,5 +17,4 @@ def test_finding_names_the_absent_partner_of_a_restarted_server(create_cluster):
                 if finding["code"] == "restarted_servers_wait"]
 
     messages = wait_until(list_messages, "the restarted server waits")
-    with check_known_bug():
-        assert absent_server in messages[0]
+    assert absent_server in messages[0]

@@ -120,7 +120,8 @@ void describe_damage(const ClusterState& state, proto::ClusterStatus& status) {
   add_warnings("blocks_damaged", warnings, status);
 }
 
-void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) {
+void describe_restarts(const ClusterState& state, const std::set<std::string>& awaited_servers,
+                       proto::ClusterStatus& status) {
   for (const proto::ReasonCount& reason : status.reasons()) {
     if (reason.reason() == kTruncatedMemberReason) {
       add_finding(status, proto::VERDICT_CRITICAL, "truncated_copies_wait",
@@ -133,8 +134,10 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
     if (reason.reason() != kWaitingMemberReason) continue;
     add_finding(status, proto::VERDICT_CRITICAL, "restarted_servers_wait",
                 fmt::format("restarted servers wait for the absent partners of {} volume(s): start "
-                            "those, or run `buddy vouch` if no restarted disk is an old copy",
-                            reason.volume_count()));
+                            "{}, or run `buddy vouch` if no restarted disk is an old copy",
+                            reason.volume_count(),
+                            format_names({awaited_servers.begin(), awaited_servers.end()},
+                                         kMaxWarningCount)));
   }
   if (state.is_restore_unconfirmed) {
     add_finding(status, proto::VERDICT_WARNING, "restore_unconfirmed",

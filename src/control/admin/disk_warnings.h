@@ -13,7 +13,8 @@ void describe_damaged_exports(const ClusterState& state, const Volume& volume,
                               proto::VolumeDescription& description);
 // Adds the findings about volumes that wait for a vouch, from `status.reasons`, and about those
 // that have diverged after one.
-void describe_restarts(const ClusterState& state, proto::ClusterStatus& status);
+void describe_restarts(const ClusterState& state, const std::set<std::string>& awaited_servers,
+                       proto::ClusterStatus& status);
 // Adds the findings about volumes that wait for a budget or for a spare server, from
 // `status.reasons`.
 void describe_blocked_volumes(proto::ClusterStatus& status);

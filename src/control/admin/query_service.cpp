@@ -364,7 +364,7 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_recopy()->set_full_copy_bytes(state_.full_copy_bytes);
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
-  describe_restarts(state_, status);
+  describe_restarts(state_, volume_evidence_.awaited_servers, status);
   describe_blocked_volumes(status);
 
   if (leader_ != nullptr) {
@@ -472,6 +472,12 @@ void QueryService::count_volumes() {
           fmt::format("{} on {} and {}", volume.name, primary.name, buddy.name);
     }
     if (health.state == proto::VOLUME_HEALTHY) return;
+    if (health.reason == kWaitingMemberReason) {
+      if (const Disk* member = find_waiting_member(state_, presence_, volume)) {
+        evidence.awaited_servers.insert(
+            state_.disks.find(volume.get_other_member(member->id))->server->name);
+      }
+    }
     auto entry = std::ranges::find(reasons, health.reason.data(),
                                    [](const auto& reason) { return reason.first; });
     if (entry == reasons.end()) {

@@ -3,6 +3,7 @@
 // The one judgment of the cluster's health. `buddy status`, the dashboard and the alert rules only
 // display it.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ struct HealthEvidence {
   std::string version_refusal;
   // Those that are neither up nor removed.
   std::vector<proto::ServerSummary> troubled_servers;
+  // The servers for which restarted members wait.
+  std::set<std::string> awaited_servers;
   uint64_t same_zone_volume_count = 0;
   std::string same_zone_example;  // "NAME on SERVER and SERVER"
   uint64_t smallest_volume_bytes = 0;
