@@ -6,6 +6,7 @@ The model that tested the operator's tools let named control hosts exchange thei
 | --- | --- | --- |
 | One etcd member never started again | Another member's numeric peer URL had the joiner's own address. A goroutine dump showed it in `getVersion`, which has no timeout, before it serves its port. Controllers correct URLs only while every member answers | The launcher corrects the URLs before it joins. etcd refuses a URL that another member has, so that member loses it first |
 | One controller heard no disk | A server reconnected to a cached address, reached another controller, and kept the connection. The etcd client did the same, and then counted one member twice | A connection is closed once its address has passed from its name to another that the process uses with the same port |
+| After all three controllers had rotated their addresses, one missed a disk in 3 of about 16 runs | The closed connection was the newer of two to that controller, and `HeartbeatMonitor` ignores heartbeats on an older one | The controller closes a superseded connection that sends a heartbeat after its successor has closed. `ControllerTest.DiskIsHeardAfter*` shows it |
 | Found by reading: a launcher took another member's report, or its own, for that of an absent member whose log may be newer | Reports did not identify their sender | They have its configured peer address |
 
 Links between servers were not affected: their first message names both disks.
@@ -23,10 +24,6 @@ numeric URL too, but the joining etcd 3.4.23 then panicked with "index out of ra
 Probably it resolves every member's name at a join; that was not confirmed. The branch was removed.
 
 ## Not covered
-
-If all three controllers rotate their addresses under running servers, one controller still sometimes misses a disk (3 of
-about 16 runs stayed unhealthy). From the code: the closed connection can be the newer of two to that controller, and
-`HeartbeatMonitor` ignores heartbeats on an older one. Closing the other connection too should fix it; that was not tried.
 
 While two names resolve to one address, our clients cannot tell which is right. A running etcd's member list does not
 identify its sender either. A first version of the etcd client's test let one etcd answer on two members' peer

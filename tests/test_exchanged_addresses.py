@@ -6,7 +6,6 @@ import subprocess
 import time
 
 from harness import BUDDY, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 
 SERVER_COUNT = 2
@@ -114,8 +113,6 @@ def test_etcd_restarts_after_its_hosts_have_exchanged_addresses(create_cluster, 
     hosts.wait_for_numeric_peer_urls(2, 3, 1)
 
 
-@known_bug("a controller can miss a disk after that disk's second connection to it has closed",
-           is_intermittent=True)
 @in_private_namespaces
 def test_controllers_hear_running_servers_after_rotating_addresses(create_cluster,
                                                                    scratch_directory):
@@ -125,8 +122,7 @@ def test_controllers_hear_running_servers_after_rotating_addresses(create_cluste
     for role in ("etcd", "controller"):
         hosts.start_role(role, 2, 3, 1)
     hosts.wait_for_etcd_members(3)
-    with check_known_bug():
-        hosts.wait_until_healthy()
+    hosts.wait_until_healthy()
 
 
 @in_private_namespaces

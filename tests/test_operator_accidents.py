@@ -3,10 +3,8 @@
 import os
 
 from harness import MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
-@known_bug("a quarantined store is neither reported nor subtracted from the capacity")
 def test_quarantined_store_is_reported_or_lowers_the_capacity(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.disable_latency_feedback()
@@ -23,10 +21,9 @@ def test_quarantined_store_is_reported_or_lowers_the_capacity(create_cluster):
                f"{name} has quarantined its store")
     cluster.run("server-admin", "activate", name)
     wait_until(lambda: cluster.get_servers()[name]["state"] == "up", f"{name} has rejoined")
-    with check_known_bug():
-        wait_until(lambda: "quarantined" in cluster.run("status", check=False).stdout
-                   or cluster.get_servers()[name]["capacity_bytes"] < capacity_bytes,
-                   "the status or the capacity shows the quarantined store", timeout_seconds=5)
+    wait_until(lambda: "quarantined" in cluster.run("status", check=False).stdout
+               or cluster.get_servers()[name]["capacity_bytes"] < capacity_bytes,
+               "the status or the capacity shows the quarantined store", timeout_seconds=5)
 
 
 def test_wait_fails_while_a_volume_has_both_members_in_one_zone(create_cluster):

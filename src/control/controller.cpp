@@ -111,6 +111,8 @@ class ControllerProcess final : public Controller {
     if (frame.type == FrameType::kServerMessage && has_cluster_key &&
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
+        if (monitor_.needs_reconnect(connection, DiskId{server_message_.heartbeat().disk()}))
+          return connections_.close(connection, "a later connection has superseded it");
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
         log_.record_followed_term(DiskId{server_message_.heartbeat().disk()},
                                   server_message_.heartbeat().followed_term());

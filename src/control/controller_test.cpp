@@ -79,6 +79,23 @@ uint64_t run_zone_outage(size_t server_count, size_t volume_count) {
   return record_count;
 }
 
+// A cached address can give a server two connections to one controller for a time.
+TEST(ControllerTest, DiskIsHeardAfterTheLaterOfItsTwoConnectionsHasClosed) {
+  FakeCluster cluster;
+  FakeServer& server = cluster.servers.front();
+  auto connection = connect_controllers(server.host, cluster.addresses, {},
+                                        {.on_session_started = [] {}, .on_frame = [](Frame&) {}});
+  cluster.world.run_for(100ms);
+  proto::ServerMessage message;
+  *message.mutable_heartbeat() = server.heartbeat;
+  connection->send_to_leader(FrameType::kServerMessage, message);
+  cluster.world.run_for(10ms);
+  connection.reset();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.call("get_status <>").status().fleet().up_server_count(),
+            cluster.servers.size());
+}
+
 TEST(ControllerTest, ZoneOutageWithLeaderCommitsInFewRecords) {
   EXPECT_LE(run_zone_outage(90, 3000), 10U);
 }

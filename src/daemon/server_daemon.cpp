@@ -8,6 +8,7 @@
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "daemon/loop_thread.h"
+#include "daemon/quarantine_monitor.h"
 #include "server/server.h"
 
 namespace buddy {
@@ -96,6 +97,7 @@ Result<> run_server(const ServerConfig& config) {
   RETURN_IF_ERROR(loop_options);
   RETURN_IF_ERROR(check_added_loops(**main_loop, *loop_options));
 
+  QuarantineMonitor quarantine(loop_options->front());
   std::list<ServerLoop> loops;
   bool is_stopping = false;
   const auto shut_down = [&] {
@@ -110,6 +112,7 @@ Result<> run_server(const ServerConfig& config) {
     if (--running_count == 0) (*main_loop)->stop();
   };
   for (ServerOptions& options : *loop_options) {
+    options.get_quarantined_bytes = [&] { return quarantine.get_bytes_per_loop(); };
     RETURN_IF_ERROR(loops.emplace_back(**main_loop).start(std::move(options), on_stopped));
   }
   std::vector<MetricSource> sources;

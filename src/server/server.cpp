@@ -98,8 +98,8 @@ class StorageServer final : public Server {
   void retire_disk(const std::string& reason) {
     schedule_step(Duration::zero(), [this, reason] {
       close_disk();
-      const std::string quarantine_path =
-          fmt::format("{}.quarantined-{:016x}", options_.store_path, runtime_.generate_random());
+      const std::string quarantine_path = fmt::format("{}{}{:016x}", options_.store_path,
+                                                      kQuarantineInfix, runtime_.generate_random());
       log_event(LogLevel::kError, "disk_quarantined", "path=\"{}\" reason=\"{}\"", quarantine_path,
                 reason);
       Result<> result = runtime_.rename_file(options_.store_path, quarantine_path);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/units.h"
@@ -9,6 +11,9 @@
 #include "storage/store.h"
 
 namespace buddy {
+
+// Separates the name of a quarantined store from its random suffix.
+inline constexpr std::string_view kQuarantineInfix = ".quarantined-";
 
 // The settings of one event loop of a storage server. Loops share only the name, zone and rack.
 struct ServerOptions {
@@ -31,6 +36,8 @@ struct ServerOptions {
   std::string mount_point;  // Of the store's file system.
   uint64_t capacity_bytes = 0;
   uint64_t cache_bytes = 64 * kMiB;
+  // Returns the part of capacity_bytes that quarantined stores occupy.
+  std::function<uint64_t()> get_quarantined_bytes = [] { return 0; };
 
   StoreOptions make_store_options() const {
     return {.path = store_path,

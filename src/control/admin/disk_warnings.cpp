@@ -211,6 +211,29 @@ void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& 
   add_warnings("snapshot_space_low", warnings, status);
 }
 
+void describe_quarantined_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                proto::ClusterStatus& status) {
+  const bool lacks_space =
+      std::ranges::count(status.findings(), "recovery_lacks_space", &proto::Finding::code) > 0;
+  std::vector<std::string> warnings;
+  for (const auto& [name, server] : state.servers) {
+    uint64_t quarantined_bytes = 0;
+    bool is_low = false;
+    for (const DiskId id : server.disks) {
+      const Disk& disk = *state.disks.find(id);
+      if (!monitor.is_alive(disk)) continue;
+      quarantined_bytes += monitor.get_status(disk).quarantined_bytes;
+      is_low |= is_nearly_full(state.settings, disk, monitor.get_status(disk)) || lacks_space;
+    }
+    if (!is_low || quarantined_bytes == 0) continue;
+    warnings.push_back(fmt::format(
+        "quarantined stores occupy {} of the capacity of server {}: move its `*.quarantined-*` "
+        "files to another file system, or delete them if every volume is healthy",
+        format_size(quarantined_bytes), name));
+  }
+  add_warnings("quarantine_space_low", warnings, status);
+}
+
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status) {
   std::vector<std::string> warnings;
   for (const auto& [name, reason] : registrar.list_refusals()) {

@@ -22,6 +22,10 @@ void describe_blocked_volumes(proto::ClusterStatus& status);
 // headroom for a volume's next snapshot, and for volumes whose snapshots prevent a rebuild.
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                              proto::ClusterStatus& status);
+// Adds a warning for each of the first few servers with quarantined stores, if they are nearly full
+// or `status` has the finding recovery_lacks_space.
+void describe_quarantined_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose registration is being refused.
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status);
 

@@ -323,7 +323,8 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
     if (!status.is_reachable) {
       summary.set_absent_seconds(to_seconds(runtime_.get_time() - status.change_time));
     }
-    summary.set_capacity_bytes(summary.capacity_bytes() + disk.capacity_bytes);
+    summary.set_capacity_bytes(summary.capacity_bytes() +
+                               subtract_saturating(disk.capacity_bytes, status.quarantined_bytes));
     summary.set_reserved_bytes(summary.reserved_bytes() + disk.reserved_bytes);
     summary.set_used_bytes(summary.used_bytes() + status.used_bytes);
     summary.set_copy_count(summary.copy_count() + disk.volumes.size());
@@ -372,6 +373,7 @@ proto::ClusterStatus QueryService::get_status() {
     leader_->traffic.describe_traffic(now, status);
     describe_refusals(leader_->registrar, status);
     leader_->planner.describe_recovery(status);
+    describe_quarantined_space(state_, monitor_, status);
   }
   status.mutable_control()->set_leader(state_.leader_name);
   HealthEvidence evidence = describe_control_plane(status);
@@ -510,7 +512,8 @@ proto::GroupSummary QueryService::describe_fleet() const {
       const Disk& disk = *state_.disks.find(id);
       const DiskStatus& status = monitor_.get_status(disk);
       is_up = is_up && monitor_.is_alive(disk);
-      group.set_capacity_bytes(group.capacity_bytes() + disk.capacity_bytes);
+      group.set_capacity_bytes(group.capacity_bytes() +
+                               subtract_saturating(disk.capacity_bytes, status.quarantined_bytes));
       group.set_reserved_bytes(group.reserved_bytes() + disk.reserved_bytes);
       group.set_used_bytes(group.used_bytes() + status.used_bytes);
       if (!monitor_.is_alive(disk) || server.mode != proto::MODE_ACTIVE) continue;

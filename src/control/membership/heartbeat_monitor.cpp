@@ -100,6 +100,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.lacks_spare_space = heartbeat.lacks_spare_space();
   entry.status.unreserved_bytes = heartbeat.unreserved_bytes();
   entry.status.claimed_bytes = heartbeat.claimed_bytes();
+  entry.status.quarantined_bytes = std::min(heartbeat.quarantined_bytes(), disk->capacity_bytes);
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
   if (entry.status.is_lagging) entry.status.last_lag_time = now;
@@ -112,6 +113,13 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.lacks_leader = heartbeat.lacks_leader();
   entry.has_unanswered_report = heartbeat.has_unanswered_report();
   set_reachable(entry, true);
+}
+
+bool HeartbeatMonitor::needs_reconnect(ConnectionId connection, DiskId disk) const {
+  const Disk* record = state_.disks.find(disk);
+  if (record == nullptr) return false;
+  const ConnectionId latest_connection = entries_[record->index].connection;
+  return connection < latest_connection && !connections_.is_open(latest_connection);
 }
 
 void HeartbeatMonitor::handle_closed_connection(ConnectionId connection) {

@@ -46,6 +46,9 @@ class HeartbeatMonitor {
   // `changes` is null if the whole state was replaced.
   void handle_state_change(const StateChanges* changes);
   void handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat);
+  // Whether a later connection of `disk` has superseded `connection`, and has then closed. The
+  // heartbeats on `connection` stay ignored, so the server must connect again.
+  bool needs_reconnect(ConnectionId connection, DiskId disk) const;
   void handle_closed_connection(ConnectionId connection);
   void set_leadership(bool is_leader) { is_leader_ = is_leader; }
 

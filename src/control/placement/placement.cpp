@@ -48,7 +48,8 @@ uint64_t get_percentage(uint64_t value, uint32_t percent) {
 
 // What `disk` stores outside its reservations.
 uint64_t compute_excess_bytes(const Disk& disk, const DiskStatus& status) {
-  return std::max(status.unreserved_bytes,
+  return status.quarantined_bytes +
+         std::max(status.unreserved_bytes,
                   subtract_saturating(status.used_bytes, disk.reserved_bytes));
 }
 
@@ -90,7 +91,7 @@ uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const 
 uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status) {
   if (status.lacks_spare_space) return 0;
   return subtract_saturating(get_percentage(disk.capacity_bytes, kMaxClaimedPercent),
-                             status.claimed_bytes);
+                             status.claimed_bytes + status.quarantined_bytes);
 }
 
 bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
@@ -294,7 +295,9 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     const ServerRecord& server = *disk.server;
     if (&server == proposer.server || volume.find_copy(disk.id) != nullptr) return std::nullopt;
     const uint64_t limit_bytes = get_percentage(disk.capacity_bytes, 100 - floor_percent);
-    const bool has_space = context_.monitor.get_status(disk).used_bytes < limit_bytes;
+    const bool has_space =
+        context_.monitor.get_status(disk).used_bytes <
+        subtract_saturating(limit_bytes, context_.monitor.get_status(disk).quarantined_bytes);
     if (!(has_space || ignores_floor) || !is_allowed(disk)) return std::nullopt;
     const bool is_failing =
         (&server == absent.server && !absent.is_lost) || has_failing_loop(server, is_allowed);
