@@ -128,7 +128,7 @@ void FillFlow::report_progress() {
   // Feedback may have been disabled.
   schedule_advance();
   for (const auto& [key, fill] : fills_) {
-    if (fill.is_opened) report_fill(fill, false);
+    if (fill.is_opened || fill.delivered_bytes > 0) report_fill(fill, false);
   }
   if (!connection_ || now <= connection_->get_channel().get_last_receive_time() + kReplyTimeout) {
     return;
@@ -165,11 +165,16 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
     if (reply.is_refused != 0) report_fill(fill, true);
     fills_.erase(found);
   } else if (sent.is_open) {
+    for (const SentChunk& chunk : std::exchange(fill.unanswered_chunks, {})) {
+      if (chunk.first_block < reply.next_block) fill.delivered_bytes += chunk.payload_bytes;
+    }
     fill.source =
         std::make_unique<FillSource>(context_.host, fill.order, reply.next_block, [this, &fill] {
           fill.read_delay = runtime_.get_time() - fill.read_start_time;
           schedule_advance();
         });
+  } else {
+    fill.delivered_bytes += sent.chunk.payload_bytes;
   }
 }
 
@@ -195,7 +200,10 @@ void FillFlow::close_connection() {
   charged_traffic_ = {};
   unanswered_cost_ = {};
   target_time_ = MonotonicTime::min();
-  unanswered_frames_.clear();
+  for (const SentFrame& sent : std::exchange(unanswered_frames_, {})) {
+    const auto fill = fills_.find(sent.key);
+    if (fill != fills_.end() && !sent.is_open) fill->second.unanswered_chunks.push_back(sent.chunk);
+  }
   unanswered_bytes_ = 0;
   for (auto& [key, fill] : fills_) {
     fill.is_opened = false;
@@ -271,8 +279,7 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   FillData header = chunk->header;
   header.is_rebuild = lease_.is_rebuild() ? 1 : 0;
   if (!try_send(key, fill, header, chunk->payload)) return false;
-  // The controller takes this for the progress, so frames without block data must count too.
-  fill.sent_bytes += chunk->payload.size();
+  unanswered_frames_.back().chunk = {header.first_block, chunk->payload.size()};
   context_.statistics.record_fill(chunk->data_bytes, fill.order.is_full_copy());
   fill.source->advance();
   return true;
@@ -320,7 +327,7 @@ void FillFlow::report_fill(const Fill& fill, bool has_failed) {
   proto::FillReport& report = *context_.host.get_control_batch().add_fill_reports();
   report.set_volume(fill.order.volume());
   report.set_number(fill.order.number());
-  report.set_sent_bytes(fill.sent_bytes);
+  report.set_sent_bytes(fill.delivered_bytes);
   report.set_has_failed(has_failed);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "replication/fill/fill_source.h"
 #include "server/address_book.h"
@@ -53,11 +54,20 @@ class FillFlow : private Connection::Handler {
  private:
   using FillKey = std::pair<uint32_t, Epoch>;  // Priority, then number.
 
+  struct SentChunk {
+    uint64_t first_block = 0;
+    uint64_t payload_bytes = 0;
+  };
+
   struct Fill {
     proto::FillOrder order;
     bool is_opened = false;
     std::unique_ptr<FillSource> source;  // Set once the target has answered FillOpen.
-    uint64_t sent_bytes = 0;
+    // The payload that the target has stored. The controller takes this for the progress, so frames
+    // without block data count too.
+    uint64_t delivered_bytes = 0;
+    // Of a closed connection. The next reply to FillOpen shows which of them were stored.
+    std::vector<SentChunk> unanswered_chunks;
     // Of the latest chunk.
     MonotonicTime read_start_time{};
     Duration read_delay{};
@@ -70,6 +80,7 @@ class FillFlow : private Connection::Handler {
     MonotonicTime send_time{};
     Duration read_delay{};
     FillCost cost;
+    SentChunk chunk;  // Unless is_open.
   };
 
   void handle_frame(Connection& connection, Frame& frame) override;

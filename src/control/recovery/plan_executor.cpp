@@ -339,10 +339,9 @@ void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime 
   queue_.set_running(volume, false, now);
   if (outcome == FillOutcome::kFailed) return back_off(volume, task, now);
   if (outcome == FillOutcome::kRecorded) {
-    task.failure_count = 0;
-    task.failed_targets.clear();
+    // A short fill without block data reports no bytes, but shows that its flow works.
+    record_progress(volume, /*added_bytes=*/0, now);
     task.unfinished_fill_target = {};
-    failing_volumes_.erase(volume);
     ++counters_.finished_fills;
   }
   schedule_retry(volume, now);

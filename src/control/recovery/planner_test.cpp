@@ -400,6 +400,24 @@ TEST_F(PlannerTest, FailedStalledAndForgottenFillsAreOrderedAgain) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
 }
 
+TEST_F(PlannerTest, FillBehindFillsWithoutBlockDataIsNotStalled) {
+  std::vector<Volume*> empty_volumes;
+  for (int index = 0; index < 4; ++index) {
+    empty_volumes.push_back(&add_volume(kA, kB));
+    reconfigure(*empty_volumes.back(), kA, kC, 900);
+  }
+  replace_buddy();
+  lose_disk(kB);
+  run_for();
+  const Epoch number = fills.at(volume_.id).first;
+  for (Volume* volume : empty_volumes) {
+    run_for(8s);
+    ASSERT_TRUE(fills.contains(volume->id));
+    end_fill(*volume, FillOutcome::kRecorded);
+  }
+  EXPECT_EQ(fills.at(volume_.id).first, number);
+}
+
 TEST_F(PlannerTest, IgnoredDirectiveIsRepeated) {
   replace_buddy();
   set_reachable(kB, true);

@@ -142,7 +142,7 @@ class RecoveryPlanner {
   virtual void on_disk_changed(DiskId disk) = 0;
   virtual void on_settings_changed() = 0;
   virtual void on_fill_ended(VolumeId volume, Epoch number, FillOutcome outcome) = 0;
-  // Progress of a running fill: block data sent under this number.
+  // Progress of a running fill: the bytes that its target has stored under this number.
   virtual void on_fill_progress(VolumeId volume, Epoch number, uint64_t sent_bytes) = 0;
   // See ServerMessage.repair_targets. Both disks are in the state.
   virtual void on_repair_demand(DiskId source, DiskId target) = 0;
