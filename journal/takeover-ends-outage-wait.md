@@ -7,6 +7,6 @@ stopped. Its successor started a full copy of each of that zone's volumes, long 
 disks by the standby's own absence times, and expired disks do not count toward a mass outage.
 
 **Fix.** In a term's first check, an absent disk counts unless `outage_wait_seconds` have passed, or the log shows that its wait has
-ended. A takeover after the outage still cuts short the extra wait of the servers that have not returned.
+ended.
 
 **Test.** `test_new_leader_starts_no_full_copy_during_a_mass_outage`.

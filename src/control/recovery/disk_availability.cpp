@@ -31,6 +31,12 @@ Deadline make_replay_deadline(Duration absence, MonotonicTime start_time) {
   return {start_time + length, length};
 }
 
+bool is_expiry_recorded(const ClusterState& state, DiskId disk) {
+  const auto record = state.absence_seconds.find(disk);
+  return record != state.absence_seconds.end() && seconds(record->second) + kAbsenceRecordInterval >
+                                                      seconds(state.settings.server_wait_seconds());
+}
+
 }  // namespace
 
 AvailabilityTracker::AvailabilityTracker(RecoveryContext& context,
@@ -107,12 +113,8 @@ bool AvailabilityTracker::is_awaited(const Disk& disk, MonotonicTime now) const 
   const Entry& entry = entries_[disk.index];
   if (entry.recorded_absence) return entry.availability.availability == Availability::kAwaited;
   const ClusterState& state = context_.get_state();
-  const auto record = state.absence_seconds.find(disk.id);
-  const bool has_expired =
-      record != state.absence_seconds.end() && seconds(record->second) + kAbsenceRecordInterval >
-                                                   seconds(state.settings.server_wait_seconds());
   const MonotonicTime absence_time = context_.get_disk_status(disk.id).change_time;
-  return !has_expired && now >= absence_time + kMinInheritedAbsence &&
+  return !is_expiry_recorded(state, disk.id) && now >= absence_time + kMinInheritedAbsence &&
          now < absence_time + seconds(state.settings.outage_wait_seconds());
 }
 
@@ -200,15 +202,25 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   if (result != previous) on_changed_(disk.id);
 }
 
-// A controller that has restarted does not know when the disk was last heard.
+// A controller that has restarted does not know when the disk was last heard. A former standby does
+// not know that the end of a mass outage or of maintenance has restarted the wait.
 void AvailabilityTracker::inherit_absence(DiskId disk, Entry& entry, MonotonicTime now) const {
   const ClusterState& state = context_.get_state();
   const auto record = state.absence_seconds.find(disk);
   const seconds absence(record == state.absence_seconds.end() ? 0 : record->second);
   entry.recorded_absence = absence;
   // An absence in a backup may have ended since.
-  if (!state.is_restore_unconfirmed)
-    entry.absence_time = std::min(entry.absence_time, now - absence);
+  if (state.is_restore_unconfirmed) return;
+  const MonotonicTime recorded_time = now - absence;
+  entry.absence_time = std::min(entry.absence_time, recorded_time);
+  // A smaller difference results from the record's resolution and the takeover's duration.
+  const bool has_restarted = entry.absence_time + 2 * kAbsenceRecordInterval < recorded_time;
+  if (!has_restarted || is_mass_outage_ || is_expiry_recorded(state, disk)) return;
+  const MonotonicTime outage_wait_end =
+      entry.absence_time + seconds(state.settings.outage_wait_seconds());
+  // The log does not show that a mass outage's wait has ended.
+  entry.absence_time = std::clamp(outage_wait_end - seconds(state.settings.server_wait_seconds()),
+                                  entry.absence_time, recorded_time);
 }
 
 // Time up to a mass outage does not count, because that outage may be a shutdown of the cluster,

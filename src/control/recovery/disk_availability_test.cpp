@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
+#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -24,6 +25,17 @@ class AbsenceWaitTest : public testing::Test, public SingleVolumeCluster {
       start_controller_at(index);
       world.run_for(3s);
     }
+  }
+
+  // The absent buddy spends `duration` in maintenance, and the leader changes 10 s later.
+  void replace_leader_after_maintenance(Duration duration) {
+    for (const auto& [mode, delay] : {std::pair("MAINTENANCE", duration), {"ACTIVE", 10s}}) {
+      ASSERT_EQ(call("set_server_mode <name: '{}' mode: MODE_{}>", buddy.description.name(), mode)
+                    .error_message(),
+                "");
+      ASSERT_FALSE(wait_for_full_copy(delay));
+    }
+    replace_leader();
   }
 
   // The controllers outlast the servers by `outage`. The replaced buddy stays absent.
@@ -58,6 +70,19 @@ TEST_F(AbsenceWaitTest, ShutdownOfTheClusterRestartsTheWait) {
   restart_cluster(/*outage=*/3min);
   EXPECT_FALSE(wait_for_full_copy(59s));
   EXPECT_TRUE(wait_for_full_copy(10s));
+}
+
+TEST_F(AbsenceWaitTest, NewLeaderContinuesTheWaitAfterMaintenance) {
+  replace_leader_after_maintenance(25s);
+  EXPECT_FALSE(wait_for_full_copy(45s));
+  EXPECT_TRUE(wait_for_full_copy(15s));
+}
+
+TEST_F(AbsenceWaitTest, NewLeaderContinuesTheWaitAfterLongMaintenance) {
+  replace_leader_after_maintenance(2min);
+  check_known_failure(!wait_for_full_copy(45s),
+                      "a new leader ends the wait at outage_wait_seconds");
+  EXPECT_TRUE(wait_for_full_copy(15s));
 }
 
 }  // namespace
