@@ -28,22 +28,24 @@ bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& me
   });
 }
 
-void CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
+bool CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
                                      const proto::ServerMessage& message) {
   const ClusterState& state = context_.state;
   next_request_times_.resize(state.disks.size(), MonotonicTime::min());
   MonotonicTime& next_request_time = next_request_times_[member.index];
   const MonotonicTime now = context_.runtime.get_time();
-  if (now < next_request_time || !is_partitioned(context_, message) ||
-      (candidate != nullptr && std::ranges::count(message.links(), to_integer(candidate->id),
+  if (now < next_request_time) return false;
+  if (candidate != nullptr && (!is_partitioned(context_, message) ||
+                               std::ranges::count(message.links(), to_integer(candidate->id),
                                                   &proto::LinkReport::peer) > 0)) {
-    return;
+    return false;
   }
   const bool is_large = state.disks.size() > kMaxProbedDiskCount;
   const bool has_probed_rack = now < next_request_time + kStallBound;
   const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe(member);
   next_request_time = now + (probes_fleet ? kStallBound : kReportRepeatInterval);
   std::vector<bool> is_server_probed(state.servers.size());
+  int probed_count = 0;
   for (const Disk* disk : state.disks_by_index) {
     if (disk->server == member.server || !is_heard(context_, disk)) continue;
     if (is_large) {
@@ -56,7 +58,9 @@ void CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
     }
     sessions_.add_address(member, disk->id);
     sessions_.get_outbox(member).add_probed_disks(to_integer(disk->id));
+    ++probed_count;
   }
+  return probed_count > message.links_size() + message.unreachable_peers_size();
 }
 
 // A member keeps its probed links for kStallBound.

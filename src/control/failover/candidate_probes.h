@@ -27,9 +27,11 @@ class CandidateProbes {
       : context_(context), sessions_(sessions) {}
 
   // `candidate` is the best replacement for a partner of `member`, according to its `message`, or
-  // null if every one has failed. Does nothing if the member has a link to it, or no partition
-  // explains the member's silent links.
-  void request_probes(const Disk& member, const Disk* candidate,
+  // null if every linked one is slow or has failed. With a `candidate`, it does nothing if the
+  // member has a link to it, or no partition explains the member's silent links.
+  // Returns true if it has named more disks than `message` reports, so the next report has new
+  // links.
+  bool request_probes(const Disk& member, const Disk* candidate,
                       const proto::ServerMessage& message);
 
  private:

@@ -218,11 +218,14 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   const bool may_replace = finder.is_replacement_allowed();
   const Disk* replacement = may_replace ? finder.find_replacement() : nullptr;
   if (replacement != nullptr) report.replacement = finder.rate_disk(*replacement);
-  if (may_replace && report.pair.is_stalled()) finder.request_probes(probes_, replacement);
   report.is_network_congested = finder.is_network_congested();
   report.has_several_impaired_links = finder.has_several_impaired_links();
   report.partner_failure_rank = finder.get_failure_rank(other);
   Situation situation = describe_situation(volume, sender, report);
+  // Probes add to a congestion, so a serving pair causes none until it has a backlog.
+  const bool must_leave_slow_link = situation.has_client_backlog && finder.requires_timely_link();
+  const bool awaits_probes = may_replace && (report.pair.is_stalled() || must_leave_slow_link) &&
+                             finder.request_probes(probes_, replacement);
   const Disk* directed = find_directed_candidate(volume, sender);
   if (directed != nullptr) situation.directive = {finder.rate_disk(*directed), directed != &other};
   const Decision decision = choose_configuration(situation);
@@ -240,7 +243,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
                   is_serving};
   }
   if (may_replace && replacement == nullptr && report.pair.partner_health != Health::kHealthy) {
-    if (situation.sender.is_complete && !report.pair.is_restarted)
+    if (situation.sender.is_complete && !report.pair.is_restarted && !finder.requires_timely_link())
       context_.grants.record_missing_candidate(volume.id);
     // The member cannot reopen a link that the peer had opened, unless it learns the address.
     for (const uint64_t peer : std::views::take(message.unreachable_peers(), kMaxProbedDiskCount)) {
@@ -250,7 +253,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
       }
     }
   }
-  return tl::unexpected(is_serving ? kReportRepeatInterval : kMaxWaitRetryDelay);
+  return tl::unexpected(is_serving && !awaits_probes ? kReportRepeatInterval : kMaxWaitRetryDelay);
 }
 
 Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& sender,

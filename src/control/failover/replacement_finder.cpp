@@ -24,17 +24,20 @@ bool is_limited_by_space(const LeaderContext& context, const Volume& volume, con
          (copy == nullptr || !copy->is_reserved);
 }
 
-std::optional<std::vector<const Disk*>> list_linked_disks(const LeaderContext& context,
-                                                          const proto::ServerMessage& message) {
+bool is_limited_by_partition(const LeaderContext& context, const proto::ServerMessage& message) {
   if (context.state.disks.size() <= kMaxProbedDiskCount || !is_partitioned(context, message))
-    return std::nullopt;
+    return false;
   // Until the probes have found a link or covered the fleet, any disk is worth an attempt.
-  if (message.links().empty() &&
-      std::cmp_less_equal(message.unreachable_peers_size(), kMaxProbedDiskCount)) {
-    return std::nullopt;
-  }
+  return !message.links().empty() ||
+         std::cmp_greater(message.unreachable_peers_size(), kMaxProbedDiskCount);
+}
+
+// The result is bounded. Timely links have a higher limit, so that lagging ones cannot hide them.
+std::vector<const Disk*> list_linked_disks(const LeaderContext& context,
+                                           const proto::ServerMessage& message) {
   std::vector<const Disk*> disks;
-  for (const proto::LinkReport& link : std::views::take(message.links(), kMaxProbedDiskCount)) {
+  for (const proto::LinkReport& link : message.links()) {
+    if (disks.size() >= (link.is_lagging() ? 1 : 2) * kMaxProbedDiskCount) continue;
     if (const Disk* disk = context.state.disks.find(DiskId{link.peer()})) disks.push_back(disk);
   }
   return disks;
@@ -53,8 +56,9 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
       partner_(context.get_disk(volume.get_other_member(member.id))),
       request_(request),
       message_(message),
-      is_member_complete_(!volume.has_started() || volume.is_complete(member.id)),
-      linked_disks_(list_linked_disks(context, message)) {
+      is_member_complete_(!volume.has_started() || volume.is_complete(member.id)) {
+  if (is_limited_by_partition(context, message))
+    linked_disks_ = list_linked_disks(context, message);
   if (!context.monitor.get_status(partner_).is_reachable || is_bug_seeded("congestion_is_ignored"))
     return;
   const auto is_alive = [&context](uint64_t peer) {
@@ -66,6 +70,10 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
   has_several_impaired_links_ = lagging_link_count_ + silent_count > 1;
   is_network_congested_ = lagging_link_count_ + silent_count >
                           std::max<int64_t>(message.links_size() - lagging_link_count_, 1);
+  requires_timely_link_ = is_network_congested_ && lagging_link_count_ > 0 && is_member_complete_ &&
+                          !request.has_epoch_ended() &&
+                          decode_health(request.partner_health()) == Health::kDegraded;
+  if (requires_timely_link_) linked_disks_ = list_linked_disks(context, message);
 }
 
 bool ReplacementFinder::is_replacement_allowed() const {
@@ -119,12 +127,11 @@ const Disk* ReplacementFinder::find_usable_disk() const {
   return retained != nullptr ? retained : empty;
 }
 
-void ReplacementFinder::request_probes(CandidateProbes& probes, const Disk* replacement) const {
-  if (!linked_disks_) {
-    if (replacement != nullptr) probes.request_probes(member_, replacement, message_);
-  } else if (may_join_empty() && (replacement == nullptr || is_reported_faulty(*replacement))) {
-    probes.request_probes(member_, nullptr, message_);
-  }
+bool ReplacementFinder::request_probes(CandidateProbes& probes, const Disk* replacement) const {
+  if (!linked_disks_)
+    return replacement != nullptr && probes.request_probes(member_, replacement, message_);
+  return may_join_empty() && (replacement == nullptr || is_reported_faulty(*replacement)) &&
+         probes.request_probes(member_, nullptr, message_);
 }
 
 const Disk* ReplacementFinder::find_empty_buddy(bool ignores_floor) const {
@@ -197,7 +204,8 @@ uint32_t ReplacementFinder::get_failure_rank(const Disk& disk) const {
 
 bool ReplacementFinder::is_reported_faulty(const Disk& disk) const {
   return contains_disk(message_.unreachable_peers(), disk) || is_link_slow(disk) ||
-         get_failure_rank(disk) != 0 || disk.is_unverified(volume_);
+         get_failure_rank(disk) != 0 || disk.is_unverified(volume_) ||
+         (requires_timely_link_ && find_link(disk) == nullptr);
 }
 
 // An empty buddy does not let an incomplete member serve. It would only delay the return of a
@@ -248,13 +256,14 @@ const Disk* ReplacementFinder::find_retained_copy(Requirement requirement) const
 
 const Disk* ReplacementFinder::find_last_resort(bool scans_fleet) const {
   const Disk* best = nullptr;
-  std::tuple<bool, uint32_t, Health> best_rank;
+  std::tuple<bool, uint32_t, Health, bool> best_rank;
   const auto consider = [&](const Disk& disk, bool is_retained) {
     if (disk.server == member_.server || volume_.is_member(disk.id)) return;
     const Candidate candidate = rate_disk(disk);
     // Placement has rejected every other empty disk for its lack of space.
     const bool is_untried = is_retained || !placement_.is_usable(disk) || is_reported_faulty(disk);
-    const std::tuple rank(!candidate.is_complete, candidate.failure_rank, candidate.health);
+    const std::tuple rank(!candidate.is_complete, candidate.failure_rank, candidate.health,
+                          requires_timely_link_ && !candidate.is_measured_healthy);
     if (!is_untried || candidate.health > Health::kDegraded ||
         (best != nullptr && rank >= best_rank))
       return;

@@ -19,14 +19,18 @@ class ReplacementFinder {
   bool is_replacement_allowed() const;
   // Null if there is none.
   const Disk* find_replacement() const;
-  // `replacement` is the result of find_replacement.
-  void request_probes(CandidateProbes& probes, const Disk* replacement) const;
+  // `replacement` is the result of find_replacement. Returns that of
+  // CandidateProbes::request_probes.
+  bool request_probes(CandidateProbes& probes, const Disk* replacement) const;
   // Combines what the controller and the member know about `disk`.
   Candidate rate_disk(const Disk& disk) const;
   // Most of the member's links to live servers are lagging, or silent while its pair is stalled.
   // The fault is then at its end or everywhere, so a new link would be no better.
   bool is_network_congested() const { return is_network_congested_; }
   bool has_several_impaired_links() const { return has_several_impaired_links_; }
+  // The pair is slow and the network congested, so only a link that the member has measured as
+  // timely can improve the pair.
+  bool requires_timely_link() const { return requires_timely_link_; }
 
   uint32_t get_failure_rank(const Disk& disk) const;
 
@@ -56,11 +60,13 @@ class ReplacementFinder {
   const proto::PartnerRequest& request_;
   const proto::ServerMessage& message_;
   const bool is_member_complete_;
-  // Set if an empty buddy must be one of these, because a partition may hide any number of others.
-  const std::optional<std::vector<const Disk*>> linked_disks_;
+  // Set if an empty buddy must be one of these, because a partition may hide any number of others,
+  // or because of requires_timely_link().
+  std::optional<std::vector<const Disk*>> linked_disks_;
   int64_t lagging_link_count_ = 0;
   bool has_several_impaired_links_ = false;
   bool is_network_congested_ = false;
+  bool requires_timely_link_ = false;
 };
 
 }  // namespace buddy

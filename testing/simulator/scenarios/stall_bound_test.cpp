@@ -1,6 +1,7 @@
 // Faults under which adaptive timeouts, handshakes and retries must still fit the stall bound.
 
 #include "health/stall_bound.h"
+#include "control/failover/candidate_probes.h"
 #include "control/log/takeover_policy.h"
 #include "rpc/pair_report.h"
 #include "rpc/timing.h"
@@ -85,6 +86,12 @@ class StallBoundTest : public StallTest {
     EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
   }
 
+  void start_seeded_cluster(uint32_t server_count, uint64_t seed) {
+    ClusterOptions options = make_options(/*wait_seconds=*/900, server_count);
+    options.seed = seed;
+    start_cluster(options);
+  }
+
   // Every link between servers is slow, except one of the primary.
   void check_backlog_uses_only_timely_link() {
     const SimulatedServer& buddy = cluster->get_server(cluster->get_volume(volume).buddy);
@@ -166,14 +173,26 @@ TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
 }
 
 TEST_F(StallBoundTest, OnlyCompleteMemberWithABacklogUsesItsOnlyTimelyLink) {
-  start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/7));
-  cluster->crash_server(*old_buddy);
-  ASSERT_TRUE(cluster->write_blocks(volume, 3));
-  check_backlog_uses_only_timely_link();
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    start_seeded_cluster(/*server_count=*/7, seed);
+    cluster->crash_server(*old_buddy);
+    ASSERT_TRUE(cluster->write_blocks(volume, 3));
+    check_backlog_uses_only_timely_link();
+  }
 }
 
+// With a third of the seeds, timely_server is no partner of the primary.
 TEST_F(StallBoundTest, CompletePairWithABacklogUsesItsOnlyTimelyLink) {
-  start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/7));
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    start_seeded_cluster(/*server_count=*/7, seed);
+    check_backlog_uses_only_timely_link();
+  }
+}
+
+TEST_F(StallBoundTest, PairOfALargeClusterWithABacklogUsesItsOnlyTimelyLink) {
+  start_seeded_cluster(/*server_count=*/kMaxProbedDiskCount + 4, /*seed=*/1);
   check_backlog_uses_only_timely_link();
 }
 
