@@ -197,7 +197,8 @@ class StatusCommand : public AdminCommand {
       auto reply = call(request);
       RETURN_IF_ERROR(reply);
       const proto::ClusterStatus& status = reply->status();
-      std::vector<std::string> reason_list = list_wait_reasons(status, !is_volumes_only_);
+      std::vector<std::string> reason_list =
+          list_wait_reasons(status, !is_volumes_only_ && status.pending_zone_move_count() > 0);
       if (!is_volumes_only_) add_control_plane_reasons(status, reason_list);
       Duration timeout = timeout_.value_or(0s);
       const std::string_view unconfirmed_state = describe_unconfirmed_state(status, elapsed);

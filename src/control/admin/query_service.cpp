@@ -463,6 +463,22 @@ void QueryService::count_volumes() {
   HealthEvidence& evidence = volume_evidence_ = {.smallest_volume_bytes = UINT64_MAX};
   // The reasons are literals, so their addresses identify them. A few at most occur at a time.
   std::vector<std::pair<const char*, proto::ReasonCount>> reasons;
+  // By zone. An absent disk counts, because it may return.
+  std::vector<uint64_t> largest_reservable_bytes(state_.zone_names.size());
+  for (const Disk* disk : state_.disks_by_index) {
+    if (disk->is_lost || disk->server->mode != proto::MODE_ACTIVE) continue;
+    uint64_t& bytes = largest_reservable_bytes[disk->server->zone_index];
+    bytes = std::max(bytes,
+                     compute_reservable_bytes(state_.settings, *disk, monitor_.get_status(*disk)));
+  }
+  const auto fits_in_other_zone = [&](const Volume& volume, size_t own_zone_index) {
+    for (size_t index = 0; index < largest_reservable_bytes.size(); ++index) {
+      if (index != own_zone_index && largest_reservable_bytes[index] >= volume.get_reserved_bytes())
+        return true;
+    }
+    return false;
+  };
+  uint64_t pending_zone_move_count = 0;
   state_.volumes.visit_values([&](const Volume& volume) {
     const VolumeHealth health = get_health(volume);
     ++counts[health.state];
@@ -472,6 +488,11 @@ void QueryService::count_volumes() {
     if (primary.zone_index == buddy.zone_index && evidence.same_zone_volume_count++ == 0) {
       evidence.same_zone_example =
           fmt::format("{} on {} and {}", volume.name, primary.name, buddy.name);
+    }
+    if (primary.zone_index == buddy.zone_index && state_.settings.is_rebalance_enabled() &&
+        primary.mode == proto::MODE_ACTIVE && buddy.mode == proto::MODE_ACTIVE &&
+        fits_in_other_zone(volume, primary.zone_index)) {
+      ++pending_zone_move_count;
     }
     if (health.state == proto::VOLUME_HEALTHY) return;
     if (health.reason == kWaitingMemberReason) {
@@ -494,6 +515,7 @@ void QueryService::count_volumes() {
     return std::pair(reason.second.state(), reason.second.volume_count());
   });
   volume_summary_.Clear();
+  volume_summary_.set_pending_zone_move_count(pending_zone_move_count);
   volume_summary_.mutable_volumes()->set_healthy(counts[proto::VOLUME_HEALTHY]);
   volume_summary_.mutable_volumes()->set_degraded(counts[proto::VOLUME_DEGRADED] +
                                                   counts[proto::VOLUME_UNKNOWN]);

@@ -140,9 +140,15 @@ void assess_volumes(const HealthEvidence& evidence, proto::ClusterStatus& status
   add_group(degraded, kWarning, "volumes_degraded", "serving but degraded");
   add_group(moving, kWarning, "volumes_moving", "being moved");
   if (evidence.same_zone_volume_count > 0 && status.fleet().groups_size() > 1) {
-    add_finding(status, kWarning, "volumes_in_one_zone",
-                fmt::format("volumes with both members in one zone: {}, such as {}",
-                            evidence.same_zone_volume_count, evidence.same_zone_example));
+    std::string message = fmt::format("volumes with both members in one zone: {}, such as {}",
+                                      evidence.same_zone_volume_count, evidence.same_zone_example);
+    if (const uint64_t count = evidence.same_zone_volume_count - status.pending_zone_move_count()) {
+      message += fmt::format(
+          "; {} cannot move until rebalancing is enabled, both members are active, and another "
+          "zone has an active server with space",
+          count);
+    }
+    add_finding(status, kWarning, "volumes_in_one_zone", std::move(message));
   }
 }
 
