@@ -61,9 +61,10 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   const uint64_t pass_blocks = std::max(geometry_.get_pass_blocks(table_.get_live_blocks()),
                                         table_.get_garbage_blocks() / 7);
   if (has_fewer_live_blocks()) ineffective_pass_count_ = 0;
-  if (ineffective_pass_count_ == 0 || log_position != start_position_) {
-    start_garbage_blocks_ = table_.get_garbage_blocks();
-  }
+  if (has_fewer_live_blocks() || log_position != start_position_)
+    start_garbage_blocks_ = start_used_blocks_ = UINT64_MAX;
+  start_garbage_blocks_ = std::min(start_garbage_blocks_, table_.get_garbage_blocks());
+  start_used_blocks_ = std::min(start_used_blocks_, pool_.get_used_blocks());
   start_position_ = log_position;
   start_live_blocks_ = table_.get_live_blocks();
 
@@ -175,8 +176,9 @@ void Cleaner::end_slice() {
   if (!is_pass_running_ || (!is_last_slice_ && !is_pass_aborted_)) return;
   is_pass_running_ = false;
   remaining_blocks_ = 0;
-  const bool is_ineffective =
-      !is_pass_aborted_ && table_.get_garbage_blocks() >= start_garbage_blocks_;
+  const bool is_ineffective = !is_pass_aborted_ &&
+                              table_.get_garbage_blocks() >= start_garbage_blocks_ &&
+                              pool_.get_used_blocks() >= start_used_blocks_;
   ineffective_pass_count_ = is_ineffective ? ineffective_pass_count_ + 1 : 0;
 }
 

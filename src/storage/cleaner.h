@@ -78,10 +78,14 @@ class Cleaner {
   double slice_work_ = 0;
   double max_slice_work_ = 0;
   bool is_last_slice_ = false;
+  // The lowest values at the start of a pass since the latest mutation. Neither alone shows a
+  // pass's gain: earlier overwrites become garbage during it, and new writes add used blocks.
   uint64_t start_garbage_blocks_ = 0;
+  uint64_t start_used_blocks_ = 0;
+
   uint64_t start_live_blocks_ = 0;
   StorePosition start_position_ = 0;
-  // Consecutive passes that did not end below start_garbage_blocks_.
+  // Consecutive passes that ended below neither start_garbage_blocks_ nor start_used_blocks_.
   uint64_t ineffective_pass_count_ = 0;
   uint64_t moved_block_count_ = 0;
 };
