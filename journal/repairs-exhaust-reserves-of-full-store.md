@@ -12,8 +12,16 @@ for a checkpoint, and only a checkpoint frees segments.
 
 ## Fix
 
-None yet.
+A repair needs `Store::can_repair_block`, which leaves the reserves. A refused block waits up to 250 ms for an allocation or the
+cleaner, unless the disk is full. The read then gets the fetched data, and the block is recorded as damaged. Its sources count as
+unanswered, so the controller keeps them. The cost is that a full file system delays the repair until it has space.
 
-## Test
+Rejected without building: `can_write` also refuses during a burst or a checkpoint, so a busy disk would leave blocks unrepaired.
+`can_use_reserve` would give repairs the space of the partners' tails.
 
-`test_deletion_frees_space_after_repairs_on_a_full_disk`, expected to fail.
+Fills, prepares and repaired tails already had their admission. A saved tail is another file, which cannot take allocated space.
+
+## Tests
+
+`test_deletion_frees_space_after_repairs_on_a_full_disk`, `test_unstored_repairs_finish_once_there_is_space` and
+`FullFileSystemTest.RepairsLeaveSpaceForDeletion`.

@@ -68,10 +68,18 @@ Every option trades size for writes at about the same rate, so the test's limit 
 | A checkpoint at 1/24 of the live data instead of 1/16 | 2 | 1.52 to 1.55 | 6.64 to 6.67 |
 | At 1/32 | 2 | 1.49 to 1.50 | 6.72 to 6.73 |
 
-## Open: margins on a full file system
+## Margins on a full file system
 
-Other disk operations moved two rare misses into the seeds of `FullFileSystemTest`.
+Other disk operations moved three rare misses into the seeds of `FullFileSystemTest`. The model that fixed the
+[intent records](full-disk-omits-intent-records.md) traced the pool's counters after each checkpoint.
 
-- `DeletionFreesSpaceInAStoreThatNeverHadATailReserve` admits 4,083 of its 4,096 writes in seed 5. The last 128 are now an expected failure.
-- With one more read per restart, `ReservedTailsLeaveSpaceForDeletion` failed in 3 of 15 seeds. The store restarted with 2,560 to 2,816 ready
-  blocks for reserves of 3,403, and the second tail then lacked one segment. The present seeds pass, but the cause is not fixed.
+| test | symptom | cause | fix |
+| --- | --- | --- | --- |
+| `ReservedTailsLeaveSpaceForDeletion` | The second tail had no space, in 9 of 300 seeds | Writes left the reserve for tails only after an allocation had failed, so a burst took part of it first | Writes always leave it |
+| `OverwritesAtFullSpeedWaitForTheCleaner` | `ENOSPC` beside 11 MiB of garbage, in 1 of 300 seeds | A pass's checkpoint turns the log's overwrites into garbage, so passes that freed segments counted as useless | A pass also counts if it lowers the used segments |
+| `DeletionFreesSpaceInAStoreThatNeverHadATailReserve` | 4,083 of 4,096 writes were admitted | The file returned freed space and regained it. That counted as growth, so the reserve for tails took 16 of the 32 MiB | Growth counts from the size at which the file was full. Otherwise the reserve takes at most a quarter of the freed space |
+
+A failed attempt measured a pass by the segments released, minus those that checkpoints took. Writes in `StorePropertyTest` then
+waited without end, probably because a pass moves tails into the log, whose segments counted as a gain.
+
+A restart cannot tell freed space from the reserve for tails, so it still assigns up to 64 MiB of it to that reserve.

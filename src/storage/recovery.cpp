@@ -113,6 +113,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
 
   restore_segments(engine, log.segments);
   engine.log.start(superblock, log.end, std::move(log.segments), log.last_header);
+  co_await engine.pool.allocate_intent_blocks();
   // If this finds no space, then so does the pool, which reports it.
   co_await engine.device.allocate(log.end.location,
                                   engine.geometry.get_remaining_blocks(log.end.location));

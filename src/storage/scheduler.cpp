@@ -283,7 +283,8 @@ bool Scheduler::admit_write(uint64_t data_bytes) {
   // A zeroing may free space, so a full store admits it. Its tombstones must still leave enough of
   // the reserves for a deletion.
   if (block_count == 0) {
-    return (!is_using_reserves() || engine_.geometry.get_index_blocks() <= max_index_blocks_) &&
+    return engine_.pool.has_intent_blocks() &&
+           (!is_using_reserves() || engine_.geometry.get_index_blocks() <= max_index_blocks_) &&
            has_log_space(0);
   }
   if (try_admit_blocks(block_count)) {
@@ -293,6 +294,14 @@ bool Scheduler::admit_write(uint64_t data_bytes) {
   const MonotonicTime now = runtime_.get_time();
   if (now > last_refusal_time_ + kRefusalLifetime) first_refusal_time_ = now;
   last_refusal_time_ = now;
+  return false;
+}
+
+// The damaged block becomes garbage, so a store at its capacity admits a repair too.
+bool Scheduler::admit_repair() {
+  if (has_ready_blocks(1)) return can_use_reserve(kBlockBytes);
+  engine_.pool.raise_demand(get_needed_ready_blocks(1));
+  record_activity();
   return false;
 }
 
@@ -308,7 +317,8 @@ bool Scheduler::can_use_reserve(uint64_t data_bytes) const {
   const bool has_file_space =
       !pool.is_file_system_full() ||
       pool.get_ready_blocks() >= block_count + block_count / 8 + min_ready_blocks;
-  return has_file_space && !engine_.device.is_write_waiting_for_space() &&
+  return has_file_space && pool.has_intent_blocks() &&
+         !engine_.device.is_write_waiting_for_space() &&
          pool.get_free_blocks() >= block_count + engine_.geometry.get_reserved_blocks() +
                                        engine_.cleaner.get_remaining_blocks();
 }
@@ -330,7 +340,7 @@ Duration Scheduler::get_write_refusal_age() const {
 bool Scheduler::try_admit_blocks(uint64_t block_count) {
   const uint64_t max_pending_blocks =
       block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
-  if (engine_.log.get_pending_blocks() >= max_pending_blocks ||
+  if (engine_.log.get_pending_blocks() >= max_pending_blocks || !engine_.pool.has_intent_blocks() ||
       engine_.device.is_write_waiting_for_space() || !has_log_space(block_count)) {
     return false;
   }
@@ -352,7 +362,7 @@ SpaceUsage Scheduler::get_space_usage() const {
   }
   const uint64_t block_count = std::max(refused_blocks_, kMaxEntryBlocks);
   const bool lacks_file_space =
-      engine_.device.is_write_waiting_for_space() ||
+      !engine_.pool.has_intent_blocks() || engine_.device.is_write_waiting_for_space() ||
       (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count) &&
        !has_ready_blocks_after_checkpoint(block_count) && !engine_.cleaner.is_refilling_reserve());
   const bool lacks_store_space =

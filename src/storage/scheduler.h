@@ -21,6 +21,7 @@ class Scheduler {
 
   // A refusal may start provisioning.
   bool admit_write(uint64_t data_bytes);
+  bool admit_repair();
   bool can_use_reserve(uint64_t data_bytes) const;
   void set_eager_merges(bool is_enabled);
   Duration get_write_refusal_age() const;

@@ -12,6 +12,8 @@ constexpr uint64_t kMaxDeallocatedBlocks = 8 * kMiB / kBlockBytes;
 constexpr uint64_t kMaxZeroedBlocks = 128 * kKiB / kBlockBytes;
 constexpr uint64_t kMaxDemandSegments = 64;
 constexpr uint64_t kZeroedSegmentCount = 2;
+// The reserve for tails takes at most one in this many blocks that a full store has freed.
+constexpr uint64_t kFreedBlocksPerTailBlock = 4;
 
 }  // namespace
 
@@ -54,8 +56,38 @@ Task<uint64_t> SegmentPool::reserve_blocks(uint64_t block_count) {
   if (!is_retry_pending_ || get_ready_blocks() >= block_count) co_return 0;
   const uint64_t missing_blocks = block_count - get_ready_blocks();
   footprint_limit_blocks_ = 0;
-  while (get_excess_count() > 0) co_await deallocate_run();
+  while (get_excess_count() > 0) co_await deallocate_run(take_excess_run());
   co_return missing_blocks;
+}
+
+Task<> SegmentPool::allocate_intent_blocks() {
+  has_intent_blocks_ = co_await device_.allocate(0, kMinSegmentBlocks);
+  if (has_intent_blocks_) co_return;
+  // Writes may have allocated the needed blocks, but not the unused ones between them.
+  bool is_allocated = co_await device_.allocate(kSealLocation, 1);
+  for (const Location location : kIntentLocations) {
+    if (is_allocated) is_allocated = co_await device_.allocate(location, 1);
+  }
+  has_intent_blocks_ = is_allocated;
+}
+
+Task<> SegmentPool::exchange_segment_for_intent_blocks(uint64_t min_ready_blocks) {
+  if (has_intent_blocks_ || get_ready_blocks() < min_ready_blocks + geometry_.get_segment_blocks())
+    co_return;
+  const Run run = (allocated_.empty() ? written_ : allocated_).take_highest(1);
+  co_await deallocate_run(run);
+  co_await allocate_intent_blocks();
+}
+
+Task<> SegmentPool::retry_intent_allocation() {
+  while (!has_intent_blocks_) {
+    co_await device_.wait_for_space();
+    co_await allocate_intent_blocks();
+    // Another file may take each returned segment, so repeated attempts leave all reserves.
+    co_await exchange_segment_for_intent_blocks(get_reserve_blocks());
+    start_maintenance();
+    on_change_();
+  }
 }
 
 Task<> SegmentPool::start(uint64_t segment_count) {
@@ -67,8 +99,7 @@ Task<> SegmentPool::start(uint64_t segment_count) {
     const SegmentIndex count =
         subtract_saturating(std::min(used_end + get_target_count(), capacity_count), end_segment_);
     unknown_.add_run({std::exchange(end_segment_, end_segment_ + count), count});
-    while (may_allocate() && !has_ready_blocks(geometry_.get_pool_blocks(0) +
-                                               (is_file_system_full_ ? 0 : tail_reserve_blocks_))) {
+    while (may_allocate() && !has_ready_blocks(geometry_.get_pool_blocks(0))) {
       co_await allocate_run();
     }
     if (!is_file_system_full_) break;
@@ -76,6 +107,8 @@ Task<> SegmentPool::start(uint64_t segment_count) {
   // A store with less ready space has never had that reserve, such as one from before 0.3.0.
   if (get_ready_blocks() + tail_reserve_blocks_ / 2 < get_reserve_blocks())
     allocated_tail_blocks_ = 0;
+  co_await exchange_segment_for_intent_blocks(checkpoint_reserve_blocks_ + pool_blocks_ / 2);
+  tasks_.adopt(retry_intent_allocation());
   is_maintenance_running_ = false;
   start_maintenance();
 }
@@ -182,6 +215,15 @@ uint64_t SegmentPool::get_excess_count() const {
   return footprint_count - std::min(footprint_count, limit_count);
 }
 
+bool SegmentPool::may_extend_tail_reserve() const {
+  if (!can_grow_file_ || get_missing_count() > get_unreserved_target_count()) return false;
+  // Up to full_footprint_blocks_, the file may only be regaining the space that it has returned.
+  const uint64_t added_blocks = subtract_saturating(tail_reserve_blocks_, allocated_tail_blocks_);
+  return get_footprint_blocks() >= full_footprint_blocks_ + added_blocks ||
+         subtract_saturating(full_footprint_blocks_, get_used_blocks() + get_reserve_blocks()) >=
+             kFreedBlocksPerTailBlock * added_blocks;
+}
+
 bool SegmentPool::needs_zeroing() const {
   // A segment is not ready while it is being zeroed, so one other must remain beyond the reserves.
   return is_zeroing_enabled_ && written_.size() < kZeroedSegmentCount && !allocated_.empty() &&
@@ -204,8 +246,7 @@ Task<> SegmentPool::run_maintenance() {
   is_maintenance_running_ = true;
   while (true) {
     if (get_missing_count() == 0) is_file_system_full_ = false;
-    if (can_grow_file_ && get_missing_count() <= get_unreserved_target_count())
-      allocated_tail_blocks_ = tail_reserve_blocks_;
+    if (may_extend_tail_reserve()) allocated_tail_blocks_ = tail_reserve_blocks_;
     // Refilling in steps of a quarter of the target saves system calls.
     const uint64_t tolerated_count =
         has_ready_blocks(demand_blocks_) ? get_unreserved_target_count() / 4 : 0;
@@ -214,7 +255,7 @@ Task<> SegmentPool::run_maintenance() {
     } else if (needs_zeroing()) {
       co_await zero_segment();
     } else if (get_excess_count() > 0) {
-      co_await deallocate_run();
+      co_await deallocate_run(take_excess_run());
     } else {
       break;
     }
@@ -239,6 +280,7 @@ Task<> SegmentPool::allocate_run() {
   is_file_system_full_ = true;
   can_grow_file_ = false;
   (may_be_allocated && run.count > 1 ? unknown_ : holes_).add_run(run);
+  full_footprint_blocks_ = get_footprint_blocks();
   if (!may_be_allocated && run.count == 1 && !is_retry_pending_) tasks_.adopt(retry_allocation());
 }
 
@@ -263,11 +305,13 @@ Task<> SegmentPool::zero_segment() {
   written_.add_run(run);
 }
 
-Task<> SegmentPool::deallocate_run() {
+SegmentPool::Run SegmentPool::take_excess_run() {
   SegmentSet& source = !unknown_.empty() ? unknown_ : !allocated_.empty() ? allocated_ : written_;
-  const Run run =
-      source.take_highest(std::min({get_excess_count(), kMaxDeallocatedSegments,
-                                    kMaxDeallocatedBlocks / geometry_.get_segment_blocks()}));
+  return source.take_highest(std::min({get_excess_count(), kMaxDeallocatedSegments,
+                                       kMaxDeallocatedBlocks / geometry_.get_segment_blocks()}));
+}
+
+Task<> SegmentPool::deallocate_run(Run run) {
   co_await device_.deallocate(geometry_.get_first_location(run.first),
                               run.count * geometry_.get_segment_blocks());
   // A crash must not reorder the deallocation after a later write to these segments.

@@ -11,8 +11,8 @@ namespace buddy::storage {
 // before a write is accepted, and returns the excess to the file system. Low segments go first.
 //
 // Freeing space takes a checkpoint and a cleaning pass, so part of the ready space is reserved for
-// each. Moves of data leave the checkpoint's reserve, and writes leave both. On a full file system,
-// writes also leave a reserve for tails.
+// each. Moves of data leave the checkpoint's reserve, and writes leave both, and a third one for
+// tails.
 class SegmentPool {
  public:
   // `on_change` reports that segments became ready or that the file system is full.
@@ -23,6 +23,9 @@ class SegmentPool {
   // Before `start`: makes `block_count` blocks ready, as far as the capacity allows. Returns how
   // many the file system lacks, and then keeps only the usual number ready.
   Task<uint64_t> reserve_blocks(uint64_t block_count);
+  // Before `start`: allocates the blocks of the intent records and the seal. If the file system is
+  // full, the pool later returns a free segment to it in exchange.
+  Task<> allocate_intent_blocks();
   // Allocates the first segments, or finds the file system full, and then continues by itself.
   // No checkpoint has used a segment from segment_count on.
   Task<> start(uint64_t segment_count);
@@ -59,7 +62,7 @@ class SegmentPool {
   // What writes must leave ready.
   uint64_t get_reserve_blocks() const {
     return checkpoint_reserve_blocks_ + pool_blocks_ +
-           (is_file_system_full_ ? std::min(allocated_tail_blocks_, tail_reserve_blocks_) : 0);
+           std::min(allocated_tail_blocks_, tail_reserve_blocks_);
   }
   // Whether `block_count` blocks beyond the reserves, or else all free blocks, are ready.
   bool has_ready_blocks(uint64_t block_count) const;
@@ -67,6 +70,8 @@ class SegmentPool {
   bool is_file_system_full() const { return is_file_system_full_; }
   // False from a failed allocation until the file has grown again.
   bool can_grow_file() const { return can_grow_file_; }
+  // Without them, the loss of an acknowledged batch could leave no evidence.
+  bool has_intent_blocks() const { return has_intent_blocks_; }
 
  private:
   struct Run {
@@ -101,6 +106,7 @@ class SegmentPool {
   bool may_allocate() const {
     return !is_retry_pending_ || !is_file_system_full_ || !unknown_.empty();
   }
+  bool may_extend_tail_reserve() const;
   bool needs_zeroing() const;
   Run take_unallocated(uint64_t max_count);
   SegmentIndex take_segment(SegmentSet& ready);
@@ -108,7 +114,11 @@ class SegmentPool {
   Task<> allocate_run();
   Task<> retry_allocation();
   Task<> zero_segment();
-  Task<> deallocate_run();
+  Run take_excess_run();
+  Task<> deallocate_run(Run run);
+  // Unless fewer than `min_ready_blocks` would remain.
+  Task<> exchange_segment_for_intent_blocks(uint64_t min_ready_blocks);
+  Task<> retry_intent_allocation();
 
   Device& device_;
   const Geometry& geometry_;
@@ -125,11 +135,13 @@ class SegmentPool {
   // The reserve that the file has been able to allocate. Freed space refills no more than this
   // before writes continue.
   uint64_t allocated_tail_blocks_ = 0;
+  uint64_t full_footprint_blocks_ = 0;  // As of the latest failed allocation.
   uint64_t footprint_limit_blocks_ = 0;
   uint64_t demand_blocks_ = 0;
   bool is_zeroing_enabled_ = false;
   bool is_file_system_full_ = false;
   bool can_grow_file_ = true;
+  bool has_intent_blocks_ = false;
   bool is_retry_pending_ = false;
   bool is_maintenance_running_ = true;  // Blocks maintenance until `start`.
   Condition maintenance_step_finished_;

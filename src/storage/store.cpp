@@ -64,6 +64,8 @@ class LogStructuredStore final : public Store {
     return !failure_ && scheduler_->admit_write(data_bytes);
   }
 
+  bool can_repair_block() const override { return !failure_ && scheduler_->admit_repair(); }
+
   bool can_use_reserve(uint64_t data_bytes) const override {
     return !failure_ && scheduler_->can_use_reserve(data_bytes);
   }

@@ -136,7 +136,7 @@ struct DamagedBlock {
 };
 
 struct ReadResult {
-  Buffer data;  // Must not be used if damaged_blocks is not empty.
+  Buffer data;  // Not shared. The content of damaged_blocks is unspecified.
   std::vector<DamagedBlock> damaged_blocks;
 };
 
@@ -214,8 +214,10 @@ class Store {
 
   // Back-pressure and space admission. Callers check it before each mutation that carries block
   // data, and with data_bytes = 0 before a zeroing, which a full store admits until tombstones
-  // endanger its reserves. Other mutations, and repairs, are always accepted.
+  // endanger its reserves. Other mutations are always accepted.
   virtual bool can_write(uint64_t data_bytes) const = 0;
+  // Replaces can_write before repair_block. It checks only for space, because reads await repairs.
+  virtual bool can_repair_block() const = 0;
   // Whether a full store can take `data_bytes` and still finish a checkpoint and clean. Only for
   // data without which a volume cannot serve.
   virtual bool can_use_reserve(uint64_t data_bytes) const = 0;

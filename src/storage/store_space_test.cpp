@@ -60,6 +60,23 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
     }
   }
 
+  // Like the first start after an upgrade from a release without intent records.
+  void restart_without_intent_blocks(bool can_reuse_space) {
+    world.run_for(5s);
+    lose_power();
+    for (const Location location : kIntentLocations)
+      get_file().deallocate(location * kBlockBytes, kBlockBytes);
+    get_disk().set_conditions(
+        {.is_full = !can_reuse_space, .max_file_bytes = get_file().get_allocated_bytes()});
+    CHECK(open_store());
+  }
+
+  bool has_intent_blocks() {
+    return std::ranges::all_of(kIntentLocations, [this](Location location) {
+      return get_file().is_allocated(location * kBlockBytes, kBlockBytes);
+    });
+  }
+
   void create_small_copies() {
     for (uint64_t id = kFirstSmallVolume; id < kEndSmallVolume; ++id)
       store->record_promise(VolumeId{id}, Epoch{1}, {});
@@ -124,10 +141,7 @@ TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreThatNeverHadATailReserve) {
   options.max_tail_reserve_bytes = 64 * kMiB;
   restart_with_probability(1);
   store->release_copy(kSpare, Epoch{2});
-  uint64_t remaining_count = 128;
-  ASSERT_NO_FATAL_FAILURE(expect_space_is_freed(kVolumeBlocks / 2 - remaining_count));
-  while (remaining_count > 0 && write_guest_block(end_block_++)) --remaining_count;
-  check_known_failure(remaining_count == 0, "the reserves keep over half of the freed space");
+  expect_space_is_freed();
 }
 
 TEST_P(FullFileSystemTest, ReservedTailsLeaveSpaceForDeletion) {
@@ -147,6 +161,38 @@ TEST_P(FullFileSystemTest, ReservedTailsLeaveSpaceForDeletion) {
     store->advance_watermark(volume, store->find_copy(volume)->get_last_sequence());
   }
   store->release_copy(kSpare, Epoch{3});
+  expect_space_is_freed();
+}
+
+TEST_P(FullFileSystemTest, OpeningExchangesASegmentForIntentBlocks) {
+  restart_without_intent_blocks(/*can_reuse_space=*/true);
+  EXPECT_TRUE(has_intent_blocks());
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
+TEST_P(FullFileSystemTest, StoreWithoutIntentBlocksRefusesWritesUntilADeletion) {
+  fill_file_system();
+  restart_without_intent_blocks(/*can_reuse_space=*/false);
+  EXPECT_TRUE(is_full());
+  EXPECT_FALSE(store->can_write(0));
+  EXPECT_FALSE(store->can_write(kBlockBytes));
+  EXPECT_FALSE(store->can_use_reserve(kBlockBytes));
+  world.run_for(kTimeout);
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes()});
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+  EXPECT_TRUE(has_intent_blocks());
+}
+
+TEST_P(FullFileSystemTest, RepairsLeaveSpaceForDeletion) {
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes()});
+  wait_until([this] { return store->can_repair_block(); });
+  for (const auto& [block, version] : versions_) {
+    if (store->can_repair_block())
+      store->repair_block(kGuest, {block, version}, make_data(block, 1, version));
+  }
+  store->release_copy(kSpare, Epoch{2});
   expect_space_is_freed();
 }
 

@@ -8,6 +8,9 @@ namespace buddy {
 namespace {
 
 constexpr Duration kRepairTimeout = 1s;
+// A store that is not full refuses a block until it has allocated or freed more space.
+constexpr Duration kSpaceTimeout = 250ms;
+constexpr Duration kSpacePollInterval = 1ms;
 
 }  // namespace
 
@@ -16,7 +19,8 @@ constexpr Duration kRepairTimeout = 1s;
 BlockRepairer::BlockRepairer(ReplicaHost& host)
     : host_(host),
       last_request_id_(host.get_runtime().generate_random() / 2),
-      poll_timer_(host.get_runtime().create_timer([this] { poll(); })) {}
+      poll_timer_(host.get_runtime().create_timer([this] { poll(); })),
+      space_timer_(host.get_runtime().create_timer([this] { store_found_blocks(); })) {}
 
 void BlockRepairer::repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                                   const std::vector<DiskId>& sources, Callback callback) {
@@ -131,8 +135,7 @@ void BlockRepairer::reread_block(uint64_t request_id) {
   const auto on_read = [this, request_id, &repair](BlockOutcome outcome, Buffer data) {
     repair.is_reading_store = false;
     if (outcome == BlockOutcome::kFound) {
-      host_.get_store().repair_block(repair.volume, repair.block, std::move(data));
-      finish_repair(request_id, RepairOutcome::kRepaired);
+      queue_found_block(request_id, std::move(data));
     } else if (outcome == BlockOutcome::kSuperseded) {
       finish_repair(request_id, RepairOutcome::kSuperseded);
     } else if (outcome == BlockOutcome::kAbsent ||
@@ -153,15 +156,14 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
 
 void BlockRepairer::apply_reply(DiskId sender, const BlockReply& reply, Buffer data) {
   const auto found = repairs_.find(reply.request_id);
-  if (found == repairs_.end() || found->second.is_local) return;
+  if (found == repairs_.end() || found->second.is_local || !found->second.found_data.empty())
+    return;
   Repair& repair = found->second;
   repair.request_sessions.erase(sender);
   if (!host_.get_store().find_copy(repair.volume)->exists) {
     finish_repair(reply.request_id, RepairOutcome::kUnavailable);
   } else if (reply.outcome == BlockOutcome::kFound && data.size() == kBlockBytes) {
-    host_.get_store().repair_block(repair.volume, repair.block, std::move(data));
-    ++repaired_count_;
-    finish_repaired_block(reply.request_id);
+    queue_found_block(reply.request_id, std::move(data));
   } else if (reply.outcome == BlockOutcome::kSuperseded) {
     finish_repair(reply.request_id, RepairOutcome::kSuperseded);
   } else if (reply.outcome == BlockOutcome::kAbsent || reply.outcome == BlockOutcome::kUnreadable) {
@@ -176,6 +178,35 @@ void BlockRepairer::apply_reply(DiskId sender, const BlockReply& reply, Buffer d
     }
     if (repair.unanswered_links.empty() && repair.unreadable_links.empty())
       finish_repair(reply.request_id, RepairOutcome::kLost);
+  }
+}
+
+void BlockRepairer::queue_found_block(uint64_t request_id, Buffer data) {
+  Repair& repair = repairs_.at(request_id);
+  repair.found_data = std::move(data);
+  repair.deadline = host_.get_runtime().get_time() + kSpaceTimeout;
+  found_ids_.push_back(request_id);
+  if (!space_timer_->is_started()) store_found_blocks();
+}
+
+void BlockRepairer::store_found_blocks() {
+  Store& store = host_.get_store();
+  for (; !found_ids_.empty(); found_ids_.pop_front()) {
+    const uint64_t request_id = found_ids_.front();
+    if (!repairs_.contains(request_id)) continue;
+    const Repair& repair = repairs_.at(request_id);
+    if (!store.find_copy(repair.volume)->exists) {
+      finish_repair(request_id, RepairOutcome::kUnavailable);
+    } else if (store.can_repair_block()) {
+      store.repair_block(repair.volume, repair.block, repair.found_data);
+      if (!repair.is_local) ++repaired_count_;
+      finish_found_block(request_id, /*is_stored=*/true);
+    } else if (host_.get_condition() == proto::CONDITION_FULL_DISK ||
+               host_.get_runtime().get_time() >= repair.deadline) {
+      finish_found_block(request_id, /*is_stored=*/false);
+    } else {
+      return space_timer_->start(kSpacePollInterval);
+    }
   }
 }
 
@@ -206,6 +237,7 @@ void BlockRepairer::poll() {
   std::set<DiskId> foreground_sources;
   size_t background_count = 0;
   for (auto& [request_id, repair] : repairs_) {
+    if (!repair.found_data.empty()) continue;
     if (repair.is_local) {
       if (!repair.is_reading_store) reread_ids.push_back(request_id);
       continue;
@@ -243,14 +275,25 @@ void BlockRepairer::poll() {
   for (const uint64_t request_id : reread_ids) reread_block(request_id);
 }
 
-void BlockRepairer::finish_repaired_block(uint64_t request_id) {
+void BlockRepairer::finish_found_block(uint64_t request_id, bool is_stored) {
+  const Buffer data = repairs_.at(request_id).found_data;
   const BlockKey key = repairs_.at(request_id).get_key();
   std::set<uint64_t> request_ids = {request_id};
   for (auto entry = foreground_ids_.lower_bound({key, 0});
        entry != foreground_ids_.end() && entry->first == key; ++entry) {
     request_ids.insert(entry->second);
   }
-  for (const uint64_t id : request_ids) finish_repair(id, RepairOutcome::kRepaired);
+  for (const uint64_t id : request_ids) {
+    const Repair& repair = repairs_.at(id);
+    if (is_stored) {
+      finish_repair(id, RepairOutcome::kRepaired);
+    } else if (repair.group->is_background) {
+      finish_repair(id, RepairOutcome::kUnavailable);
+    } else {
+      repair.group->result.unstored_blocks[{repair.block.block, repair.block.version}] = data;
+      finish_repair(id, RepairOutcome::kUnstored);
+    }
+  }
 }
 
 void BlockRepairer::finish_repair(uint64_t request_id, RepairOutcome outcome) {

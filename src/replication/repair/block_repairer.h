@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -18,15 +19,21 @@ namespace buddy {
 // Several blocks together have the last listed outcome that any of them has.
 enum class RepairOutcome {
   kRepaired,
+  kUnstored,     // The block is in RepairResult::unstored_blocks.
   kSuperseded,   // A later version is committed, so the damaged one is not needed.
   kLost,         // No copy can supply the block.
   kUnavailable,  // A copy that may hold the block did not answer. Try again later.
 };
 
+// Intact data, by block and version.
+using BlockContents = std::map<std::pair<uint64_t, Sequence>, Buffer>;
+
 struct RepairResult {
   RepairOutcome outcome = RepairOutcome::kRepaired;
   std::vector<DamagedBlock> unrepaired_blocks;
-  // The sources that may hold one of those blocks.
+  // Those of them that were found, but for which the store has no space.
+  BlockContents unstored_blocks;
+  // The sources that may hold an unrepaired block.
   std::set<DiskId> unanswered_sources;
   // The sources that hold a requested block, but cannot read it now.
   std::set<DiskId> unreadable_sources;
@@ -47,7 +54,8 @@ class BlockRepairer {
   // the call.
   void repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                      const std::vector<DiskId>& sources, Callback callback);
-  // The same within the re-copy budget. A source that gets no rate counts as unanswered.
+  // The same within the re-copy budget. A source counts as unanswered if it gets no rate, or if the
+  // store has no space for the block.
   void repair_blocks_in_background(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                                    const std::vector<DiskId>& sources, Callback callback);
   // After a failed repair_blocks call at `start_time`: reads `blocks` from this store, at least
@@ -91,6 +99,7 @@ class BlockRepairer {
     bool is_requested = false;
     // By source, the link session of the background request that awaits a reply.
     std::map<DiskId, uint64_t> request_sessions;
+    Buffer found_data;  // Not empty while the block waits for space, until `deadline`.
   };
 
   void start_repairs(VolumeId volume, const std::vector<DamagedBlock>& blocks,
@@ -99,8 +108,10 @@ class BlockRepairer {
   // Whether a source that keeps replying has yet to reach this foreground request.
   bool is_request_progressing(uint64_t request_id, MonotonicTime now) const;
   void apply_reply(DiskId sender, const BlockReply& reply, Buffer data);
+  void queue_found_block(uint64_t request_id, Buffer data);
+  void store_found_blocks();
   // Also finishes the foreground repairs of the same version, such as those of a repeated read.
-  void finish_repaired_block(uint64_t request_id);
+  void finish_found_block(uint64_t request_id, bool is_stored);
   // Looks for one version in this store. The callback may run inside the call.
   void find_block(VolumeId volume, DamagedBlock block,
                   const std::function<void(BlockOutcome, Buffer)>& callback);
@@ -113,9 +124,11 @@ class BlockRepairer {
   std::map<uint64_t, Repair> repairs_;
   std::set<std::pair<BlockKey, uint64_t>> foreground_ids_;  // An index of repairs_.
   std::map<DiskId, BlockRequestQueue> request_queues_;
+  std::deque<uint64_t> found_ids_;  // The repairs with found_data. Some may have finished.
   uint64_t last_request_id_;
   uint64_t repaired_count_ = 0;
   std::unique_ptr<Timer> poll_timer_;
+  std::unique_ptr<Timer> space_timer_;
   Lifetime lifetime_;
 };
 

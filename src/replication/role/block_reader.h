@@ -19,14 +19,17 @@ class BlockReader {
       : host_(host), volume_(volume), view_(view), queue_(host.get_disk_scheduler(), volume) {}
 
   // Calls callback(status, data). The status is kOk, kUnavailable, kWaitingForRepair, kDamaged or
-  // kDamagedOnReachableCopies.
+  // kDamagedOnReachableCopies. `unstored` holds the blocks of this read's earlier repairs.
   template <typename Callback>
-  void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback, Sequence as_of) {
+  void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback, Sequence as_of,
+                   const BlockContents& unstored = {}) {
     auto on_read = [=, this, callback = std::move(callback)](ReadResult result) {
+      replace_damaged_blocks(result, first_block, unstored);
       if (result.damaged_blocks.empty()) return callback(ReplyStatus::kOk, std::move(result.data));
-      repair_blocks(result.damaged_blocks, [=, this](ReplyStatus status) {
+      repair_blocks(result.damaged_blocks, [=, this](ReplyStatus status, BlockContents found) {
         if (status != ReplyStatus::kOk) return callback(status, Buffer());
-        read_blocks(first_block, block_count, callback, as_of);
+        found.insert(unstored.begin(), unstored.end());
+        read_blocks(first_block, block_count, callback, as_of, found);
       });
     };
     const auto start = [=, this](auto on_finished) {
@@ -57,21 +60,39 @@ class BlockReader {
   }
 
  private:
+  static void replace_damaged_blocks(ReadResult& result, uint64_t first_block,
+                                     const BlockContents& contents) {
+    for (const DamagedBlock& damaged : std::exchange(result.damaged_blocks, {})) {
+      const auto content = contents.find({damaged.block, damaged.version});
+      if (content == contents.end()) {
+        result.damaged_blocks.push_back(damaged);
+      } else {
+        copy_bytes(content->second.span(),
+                   result.data.data() + (damaged.block - first_block) * kBlockBytes);
+      }
+    }
+  }
+
   // The status is kOk if the read is worth repeating. No read fails for good before this copy has
   // been read again, because its own read error may end.
   void repair_blocks(const std::vector<DamagedBlock>& blocks,
-                     const std::function<void(ReplyStatus)>& callback) {
+                     const std::function<void(ReplyStatus, BlockContents)>& callback) {
     const MonotonicTime start_time = host_.get_runtime().get_time();
     auto on_repaired = [=, this](const RepairResult& repair) {
-      if (repair.outcome == RepairOutcome::kRepaired) return callback(ReplyStatus::kOk);
       host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
+      if (repair.outcome <= RepairOutcome::kUnstored)
+        return callback(ReplyStatus::kOk, repair.unstored_blocks);
       const ReplyStatus status = get_failure_status(repair);
       if (status == ReplyStatus::kUnavailable || status == ReplyStatus::kWaitingForRepair)
-        return callback(status);
+        return callback(status, {});
+      // The repeated read asks only for the remaining blocks.
+      if (!repair.unstored_blocks.empty())
+        return callback(ReplyStatus::kOk, repair.unstored_blocks);
       host_.get_repairer().reread_blocks(
           volume_, repair.unrepaired_blocks, start_time,
           lifetime_.guard([=](const RepairResult& reread) {
-            callback(reread.outcome == RepairOutcome::kRepaired ? ReplyStatus::kOk : status);
+            callback(reread.outcome <= RepairOutcome::kUnstored ? ReplyStatus::kOk : status,
+                     reread.unstored_blocks);
           }));
     };
     host_.get_repairer().repair_blocks(volume_, blocks,
