@@ -70,7 +70,7 @@ Three tunings of the p99 loop ran the whole matrix on three seeds, before that l
 | 0.02; 7; 0.4, and a lower threshold | 28 of 43 | 34 s | 3 of 3 |
 
 Two of those 232 runs, both `processor-70-mixed` with seed 3, had a p99 of 2.6 and 10 s. In the second, the servers answered within 41 ms, so the
-requests waited outside them, probably in the client. It then had an interim fixed window. The cause was not found.
+requests waited outside them, probably in the client. It then had an interim fixed window. [bulk-window-starves-busy-volume.md](bulk-window-starves-busy-volume.md) has the causes in later builds.
 
 The final matrix, in `docs/results.md`, is from `628cd36`, which also has a new client window. Its cases at 70% with mixed sizes have a p99 of
 seconds. Two of them were repeated with a hold-down of 100 s and were no better, so re-copy is not the cause.

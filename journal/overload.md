@@ -137,7 +137,7 @@ All nine servers and etcd share that disk.
 
 No volume was stalled a second after fio had ended. In a separate run without Buddy, a 4 KiB `O_DSYNC`
 write beside the depth-32 jobs took 234 ms on average and at most 413 ms. No healthy disk exists in this state, so no failover can help, and
-nothing was changed. Why single operations of the servers took over 1.5 s, and three over 10 s, was not found.
+nothing was changed. Single operations of the servers took over 1.5 s, and three over 10 s: see [saturated-shared-disk.md](saturated-shared-disk.md).
 
 ## Fair shares
 

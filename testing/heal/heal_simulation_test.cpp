@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "health/stall_bound.h"
 #include "simulator/known_miss.h"
 
 namespace buddy::heal {
@@ -60,6 +61,31 @@ TEST_F(HealSimulationTest, CausesNoStormAndMeetsTheDeadlineOnASlowZoneLink) {
   EXPECT_GE(measure_p99_over_goal(), 3 * ratio);
 
   check_known_miss(ratio, 1.0, 2, "the rate that meets the deadline queues on this link");
+}
+
+// See journal/bulk-window-starves-busy-volume.md for this test and the next.
+TEST_F(HealSimulationTest, MixedSizesKeepTheStallBoundOnABusyZoneLink) {
+  report = run_simulation({.utilization = 0.7,
+                           .has_mixed_sizes = true,
+                           .server_count = 6,
+                           .volume_count = 200,
+                           .requests_per_second = 400,
+                           .outage = 8s,
+                           .timeout = 25s,
+                           .seed = 2});
+  check_known_failure(report.max_latency < kStallBound,
+                      "a busy volume's bulk window yields to the queue of other traffic");
+}
+
+TEST_F(HealSimulationTest, MixedSizesKeepTheP99BelowASecondOnBusyProcessors) {
+  report = run_simulation({.bottleneck = BottleneckKind::kProcessor,
+                           .utilization = 0.7,
+                           .has_mixed_sizes = true,
+                           .requests_per_second = 800,
+                           .outage = 8s,
+                           .timeout = 10s,
+                           .seed = 10});
+  check_known_failure(report.hold_down_p99 < 1s, "the failovers saturate some servers' processors");
 }
 
 }  // namespace

@@ -101,6 +101,27 @@ TEST_P(StormTest, BacklogOnEveryDiskCausesNoReconfiguration) {
   EXPECT_EQ(count_configurations(), kVolumeCount);
 }
 
+// See journal/saturated-shared-disk.md.
+TEST_P(StormTest, BacklogClearsAfterEveryDiskAndTheLogTookSeconds) {
+  const auto set_max_latency = [this](Duration latency) {
+    cluster->get_log().set_conditions({.minimum_latency = latency / 8, .maximum_latency = latency});
+    for (const SimulatedServer& server : cluster->get_servers())
+      set_disk_conditions(server, {.minimum_latency = latency / 8, .maximum_latency = latency});
+  };
+  set_max_latency(400ms);
+  run_load(12s);
+  EXPECT_LT(max_latency / 1ms, kStallBound / 1ms);
+
+  set_max_latency(5s);
+  run_load(15s);
+  const uint64_t submitted_count = write_count;
+  ASSERT_GT(submitted_count - finished_count, 10 * kVolumeCount);
+  set_max_latency(1ms);
+  // The running operations keep their latencies.
+  EXPECT_TRUE(cluster->run_until([&] { return finished_count == submitted_count; },
+                                 /*timeout=*/5s + kStallBound));
+}
+
 TEST_P(StormTest, LoadAboveTheCapacityOfLossyLinksCausesNoReconfiguration) {
   saturate_lossy_links(300 * kKiB);
   run_load(18s);
