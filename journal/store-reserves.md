@@ -83,3 +83,7 @@ A failed attempt measured a pass by the segments released, minus those that chec
 waited without end, probably because a pass moves tails into the log, whose segments counted as a gain.
 
 A restart cannot tell freed space from the reserve for tails, so it still assigns up to 64 MiB of it to that reserve.
+
+Bursts no longer borrow the reserve for tails, so they may wait for more allocations. Filling a new volume of 1 GiB ran at 286 to 391 MiB/s
+(median 344), against 339 to 458 (median 356) in commit 8582790. That is fio over NBD with 256 KiB at depth 16, on one loaded machine, in five
+alternating runs, of which four were slower. Other changes lie between the two builds.
