@@ -8,6 +8,7 @@
 #include "control/lineage/lineage_service.h"
 #include "control/recovery/copy_operations.h"
 #include "control/restore/reported_volume.h"
+#include "control/state/view_codec.h"
 #include "rpc/range_codec.h"
 #include "rpc/restore_point.h"
 
@@ -111,9 +112,14 @@ void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& repo
   // The restore may have lost the record of that divergence.
   const bool had_diverged =
       view.has_diverged() && restore_point.is_before_restore(Epoch{view.lineage().revision()});
-  const bool is_skipped =
-      (had_diverged || has_skipped_epoch(state, *volume, Epoch{view.epoch()})) &&
-      !is_bug_seeded("missed_configuration_is_not_reported");
+  const bool has_later_writes =
+      std::ranges::any_of(volume->get_lineage().restore_points(), [&](const auto& point) {
+        return point.restored_term() < state.restored_term &&
+               has_skipped_writes(point, decode_volume(view), disk.id, report.last_sequence());
+      });
+  const bool is_skipped = (had_diverged || has_later_writes ||
+                           has_skipped_epoch(state, *volume, Epoch{view.epoch()})) &&
+                          !is_bug_seeded("missed_configuration_is_not_reported");
   const bool has_limit = disk.watermark_limits.contains(id);
   const bool is_record_unproven = has_limit && volume->find_copy(disk.id) != nullptr &&
                                   restore_point.is_before_restore(Epoch{report.promise()});

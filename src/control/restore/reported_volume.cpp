@@ -3,6 +3,7 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/seeded_bug.h"
+#include "control/restore/restored_cluster.h"
 #include "control/state/view_codec.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
@@ -33,6 +34,13 @@ bool has_skipped_epoch(const ClusterState& state, const Volume& volume, Epoch co
   // The confirmations of release 0.2.0 left nothing in the lineage.
   return RestorePoint{volume.confirmed_epoch, state.restored_term}.has_skipped(committed_epoch) ||
          has_skipped_epoch(volume.get_lineage(), committed_epoch);
+}
+
+bool has_skipped_writes(const proto::RestorePoint& point, const Volume& view, DiskId disk,
+                        Sequence last_sequence) {
+  return point.has_last_sequence() && view.epoch == Epoch{point.confirmed_epoch()} &&
+         view.is_member(disk) && last_sequence > point.last_sequence() &&
+         get_term(Epoch{view.get_lineage().revision()}) <= point.restored_term();
 }
 
 bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk) {
@@ -185,13 +193,15 @@ void ReportedVolume::remove_missing_parent_blocks(Volume& volume) const {
   }
 }
 
-std::vector<RestorePoint> ReportedVolume::list_restore_points(const Volume& volume) const {
-  std::vector<RestorePoint> points;
+std::vector<proto::RestorePoint> ReportedVolume::list_restore_points(const Volume& volume) const {
+  std::vector<proto::RestorePoint> points;
   const auto add_points = [&](const Volume& source) {
     for (const proto::RestorePoint& encoded : source.get_lineage().restore_points()) {
       const RestorePoint point = RestorePoint::decode(encoded);
-      if (!point.has_skipped(volume.epoch) && std::ranges::count(points, point) == 0)
-        points.push_back(point);
+      if (!point.has_skipped(volume.epoch) &&
+          std::ranges::count(points, point, &RestorePoint::decode) == 0) {
+        points.push_back(encoded);
+      }
     }
   };
   add_points(volume);
@@ -203,14 +213,23 @@ std::vector<RestorePoint> ReportedVolume::list_restore_points(const Volume& volu
 
 void ReportedVolume::add_restore_points(const Volume& volume, uint64_t restored_term,
                                         proto::Lineage& lineage) const {
-  std::vector<RestorePoint> points = list_restore_points(volume);
+  std::vector<proto::RestorePoint> points = list_restore_points(volume);
   // The new point skips all that these have.
-  std::erase_if(points, [&](const RestorePoint& point) {
-    return point.confirmed_epoch >= volume.epoch && point.restored_term <= restored_term;
+  std::erase_if(points, [&](const proto::RestorePoint& point) {
+    return Epoch{point.confirmed_epoch()} >= volume.epoch && point.restored_term() <= restored_term;
   });
-  points.push_back({volume.epoch, restored_term});
-  lineage.clear_restore_points();
-  for (const RestorePoint& point : points) point.encode(*lineage.add_restore_points());
+  proto::RestorePoint& point = points.emplace_back();
+  RestorePoint{volume.epoch, restored_term}.encode(point);
+  // A restart ends the epoch, so no write is acknowledged after the reports.
+  bool has_epoch_ended = false;
+  Sequence last_sequence = 0;
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!has_copy(member)) continue;
+    has_epoch_ended |= reports_.at(member).is_restarted;
+    last_sequence = std::max(last_sequence, reports_.at(member).last_sequence);
+  }
+  if (has_epoch_ended) point.set_last_sequence(last_sequence);
+  lineage.mutable_restore_points()->Assign(points.begin(), points.end());
 }
 
 void ReportedVolume::add_running_rollback(const Volume& volume, proto::Lineage& lineage) const {
@@ -227,15 +246,89 @@ void ReportedVolume::add_running_rollback(const Volume& volume, proto::Lineage& 
 }
 
 std::vector<DiskId> ReportedVolume::list_skipped_disks(const Volume& volume) const {
-  const std::vector<RestorePoint> points = list_restore_points(volume);
   std::vector<DiskId> disks;
   for (const auto& [reporter, report] : reports_) {
-    if (!report.view || volume.is_member(reporter)) continue;
-    const Epoch epoch = report.view->epoch;
-    const auto has_skipped = [&](const RestorePoint& point) { return point.has_skipped(epoch); };
-    if (report.has_diverged || std::ranges::any_of(points, has_skipped)) disks.push_back(reporter);
+    if (!volume.is_member(reporter) && is_copy_skipped(volume, reporter)) disks.push_back(reporter);
   }
   return disks;
+}
+
+bool ReportedVolume::is_copy_skipped(const Volume& volume, DiskId disk) const {
+  if (!has_report(disk)) return false;
+  const Report& report = reports_.at(disk);
+  const auto has_skipped = [&](const proto::RestorePoint& point) {
+    return report.view && (RestorePoint::decode(point).has_skipped(report.view->epoch) ||
+                           has_skipped_writes(point, *report.view, disk, report.last_sequence));
+  };
+  return report.has_diverged || std::ranges::any_of(list_restore_points(volume), has_skipped);
+}
+
+std::vector<DiskId> ReportedVolume::list_later_views(Epoch epoch) const {
+  std::vector<DiskId> disks;
+  for (const auto& [reporter, report] : reports_) {
+    if (report.view && report.view->epoch > epoch) disks.push_back(reporter);
+  }
+  return disks;
+}
+
+uint64_t ReportedVolume::find_earlier_restored_term(const Volume& volume) const {
+  uint64_t term = get_restored_term(volume.id);
+  for (const proto::RestorePoint& point : list_restore_points(volume)) {
+    if (point.restored_term() < get_term(volume.epoch))
+      term = std::max(term, point.restored_term());
+  }
+  return term;
+}
+
+bool ReportedVolume::predates_earlier_restore(const Volume& volume, DiskId disk) const {
+  const uint64_t term = find_earlier_restored_term(volume);
+  if (term == 0 || !has_report(disk)) return false;
+  const Report& report = reports_.at(disk);
+  // The promise may be from an interrupted restore that had returned to this store's history.
+  return get_term(report.promise) <= term ||
+         (report.view && get_term(report.view->epoch) <= term &&
+          has_skipped_epoch(report.view->get_lineage(), volume.epoch));
+}
+
+bool ReportedVolume::is_epoch_superseded(const Volume& volume, Epoch epoch) const {
+  return std::ranges::any_of(list_restore_points(volume), [&](const proto::RestorePoint& point) {
+    return point.restored_term() < get_term(volume.epoch) && Epoch{point.confirmed_epoch()} > epoch;
+  });
+}
+
+ReportedVolume ReportedVolume::select_earlier_reports(const ClusterState& state,
+                                                      const Volume& volume) const {
+  ReportedVolume earlier = *this;
+  std::erase_if(earlier.reports_, [&](const auto& entry) {
+    const auto& [disk, report] = entry;
+    return state.disks.find(disk)->is_lost || !predates_earlier_restore(volume, disk) ||
+           (report.view && get_term(report.view->epoch) > find_earlier_restored_term(volume));
+  });
+  return earlier;
+}
+
+bool ReportedVolume::is_copy_of_other_store(const Volume& volume, DiskId disk) const {
+  if (!predates_earlier_restore(volume, disk)) return false;
+  if (volume.is_member(disk)) return true;
+  const Copy* copy = volume.find_copy(disk);
+  if (copy == nullptr) return false;
+  const Report& report = reports_.at(disk);
+  // A member becomes the target of a pre-copy only after a release, which deletes its view.
+  return report.last_sequence < copy->keep_through ||
+         (copy->keep_through == 0 && report.view && report.view->is_member(disk));
+}
+
+void ReportedVolume::add_reported_copy(DiskId disk, Volume& volume) const {
+  const Report& report = reports_.at(disk);
+  if (!report.view || report.view->find_copy(disk) == nullptr) return;
+  Copy copy = *report.view->find_copy(disk);
+  if (report.view->is_member(disk)) {
+    copy.keep_through = report.watermark;
+    copy.coverage = copy.coverage.intersect({{0, report.watermark}});
+  }
+  volume.copies.insert(volume.copies.begin(), std::move(copy));
+  remove_missing_parent_blocks(volume);
+  remove_missing_ranges(volume);
 }
 
 std::map<DiskId, Sequence> ReportedVolume::list_unrecorded_limits(const Volume& volume) const {

@@ -14,6 +14,9 @@
 //
 // An earlier restore may have skipped a configuration, so a lower epoch is not always an ancestor.
 // Each confirmation therefore leaves a RestorePoint in the lineage, which the views carry.
+//
+// An earlier restore may also have used an outdated copy of a store. The current store then lacks
+// that restore's epochs, and may have other entries at the same sequences.
 
 #include <map>
 #include <optional>
@@ -58,7 +61,7 @@ class ReportedVolume {
   // Adds to the restored `lineage` a rollback that only a member's log names, so that its snapshot
   // cannot be deleted.
   void add_running_rollback(const Volume& volume, proto::Lineage& lineage) const;
-  // The non-members whose copy is of a configuration that `volume` does not descend from.
+  // The non-members for which is_copy_skipped holds.
   std::vector<DiskId> list_skipped_disks(const Volume& volume) const;
   // The watermark limits that the views of volume.epoch have for non-members without a record.
   std::map<DiskId, Sequence> list_unrecorded_limits(const Volume& volume) const;
@@ -70,6 +73,22 @@ class ReportedVolume {
   bool is_copy_unreleased(const Volume& volume, DiskId disk) const;
   // The member lacks its promise of the committed epoch, so its disk has been rolled back.
   bool is_member_old(const Volume& volume, DiskId member) const;
+  // The restored_term of the last restore before volume.epoch, or 0.
+  uint64_t find_earlier_restored_term(const Volume& volume) const;
+  // There is such a restore, and `disk` reports no promise to the configurations after it.
+  bool predates_earlier_restore(const Volume& volume, DiskId disk) const;
+  // The reports of those disks, unless they are lost or have a view from after that restore.
+  ReportedVolume select_earlier_reports(const ClusterState& state, const Volume& volume) const;
+  // Whether `volume` records a state of such a disk that only another copy of its store has had.
+  bool is_copy_of_other_store(const Volume& volume, DiskId disk) const;
+  // Adds the copy of the non-member `disk`, with the committed history that its own report proves.
+  void add_reported_copy(DiskId disk, Volume& volume) const;
+  // Whether a restore before volume.epoch has continued from an epoch above `epoch`.
+  bool is_epoch_superseded(const Volume& volume, Epoch epoch) const;
+  // The copy on `disk` has a configuration or writes that `volume` does not descend from.
+  bool is_copy_skipped(const Volume& volume, DiskId disk) const;
+  // The disks that have a view of an epoch above `epoch`.
+  std::vector<DiskId> list_later_views(Epoch epoch) const;
   // The disks that could have proposed a successor, and that may be old.
   std::vector<const Disk*> list_restarted_proposers(const ClusterState& state,
                                                     const Volume& volume) const;
@@ -116,7 +135,7 @@ class ReportedVolume {
   };
 
   // Those of all reports' views and of `volume`, except any that has skipped volume.epoch.
-  std::vector<RestorePoint> list_restore_points(const Volume& volume) const;
+  std::vector<proto::RestorePoint> list_restore_points(const Volume& volume) const;
   bool has_reported_coverage(const Volume& volume, DiskId disk) const;
   bool lacks_promise_of_partner(const Volume& volume, DiskId disk) const;
   void add_member_coverage(Volume& volume) const;
@@ -141,6 +160,10 @@ const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
                                                    const proto::Lineage& recorded);
 // Whether a restore has continued the confirmed `volume` without `committed_epoch`.
 bool has_skipped_epoch(const ClusterState& state, const Volume& volume, Epoch committed_epoch);
+// Whether the restore of `point` has continued from a shorter log than that of the copy on `disk`,
+// which has the stored `view` and ends at `last_sequence`.
+bool has_skipped_writes(const proto::RestorePoint& point, const Volume& view, DiskId disk,
+                        Sequence last_sequence);
 // No controller has compared such a disk with the positions that were recorded after the backup.
 bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk);
 // For error messages.
