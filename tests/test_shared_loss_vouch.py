@@ -30,6 +30,12 @@ def test_forced_vouch_keeps_the_longer_log_of_a_running_buddy(create_cluster):
     cluster.start(*controllers, *members)
     wait_until(lambda: is_truncation_reported(cluster), "status reports the truncated copies")
 
+    def is_remedy_possible():
+        remedy = cluster.run("volume", "show", "disk").stdout.partition("Waiting for:")[2]
+        return "buddy vouch --force" in remedy and "absent member" not in remedy
+
+    wait_until(is_remedy_possible, "the remedy names no absent member")
+
     def vouch_and_check():
         cluster.run("vouch", "--force", check=False)
         return cluster.get_volume("disk")["state"] in ("healthy", "degraded")

@@ -80,6 +80,12 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   }
   const Disk* waiting_member = find_waiting_member(state, disks, volume);
   if (waiting_member != nullptr && waiting_member->is_truncated(volume)) {
+    if (disks.is_running(primary) && disks.is_running(buddy)) {
+      return {proto::VOLUME_UNAVAILABLE, kTruncatedMemberReason,
+              "the end of any read errors of the members, or `buddy vouch --force`, which gives "
+              "up those writes",
+              /*is_recovery_blocked=*/true};
+    }
     return {proto::VOLUME_UNAVAILABLE, kTruncatedMemberReason,
             "the return of the absent member, the end of a member's read errors, or `buddy "
             "vouch --force`, which gives up those writes",

@@ -16,8 +16,8 @@ inline constexpr std::string_view kWaitingMemberReason =
     "a member restarted while its partner is absent, so its disk could be an old copy";
 // The same for `buddy vouch --force`.
 inline constexpr std::string_view kTruncatedMemberReason =
-    "a member restarted without its torn or damaged last writes, and its partner is absent or "
-    "damaged";
+    "a member restarted without its torn or damaged last writes, and its partner is absent, "
+    "damaged or truncated too";
 // The reasons of unavailable volumes that wait for a decision of the operator.
 inline constexpr std::string_view kDivergedSpareReason =
     "it needs a new buddy, and each spare server holds a diverged copy of it";
