@@ -10,7 +10,6 @@ import pytest
 
 from gateways import Gateway
 from harness import BUDDY, MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from nbd_tools import start_tool
 from partitions import get_hosts, start_partitionable_cluster
@@ -52,8 +51,7 @@ def test_rollback_finishes_on_slow_links(create_cluster):
         assert rollback.returncode == 0
 
 
-@pytest.mark.parametrize("unreachable_role", [
-    "controller", pytest.param("server", marks=known_bug("the log does not record a reader"))])
+@pytest.mark.parametrize("unreachable_role", ["controller", "server"])
 @pytest.mark.parametrize("failed_member", ["primary", "buddy"])
 @in_private_namespaces
 def test_reader_of_a_cut_off_gateway_prevents_a_rollback_after_a_failover(
@@ -77,7 +75,6 @@ def test_reader_of_a_cut_off_gateway_prevents_a_rollback_after_a_failover(
         wait_until(lambda: cluster.get_volume("disk")["epoch"] > volume["epoch"], "a failover")
         time.sleep(4)  # The primary has stopped waiting for the clients of the earlier epoch.
         result = cluster.run("volume", "rollback", "disk@first", check=False)
-    with check_known_bug():
-        assert result.returncode != 0
+    assert result.returncode != 0
     assert "attached" in result.stderr
     assert reader.pread(len(SECTOR), 0) == SECTOR

@@ -29,6 +29,13 @@ Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
 
 Error make_attached_error(const std::string& name, const AttachmentStatus& status,
                           bool is_rollback) {
+  if (status.has_possible_reader && describe_holder(status).empty()) {
+    return {
+        ErrorCode::kAttachedElsewhere,
+        fmt::format("volume '{}' is attached to an NBD reader that has not sent NBD_CMD_DISC and "
+                    "may reconnect; stop that client, and force the rollback (--force)",
+                    name)};
+  }
   std::string message =
       fmt::format("volume '{}' is attached to {}; stop that client", name, describe_holder(status));
   if (!is_rollback || !status.has_active_client) {
@@ -285,17 +292,19 @@ Result<AttachmentStatus> AdminClient::reserve_volume(const proto::VolumeDescript
   const MonotonicTime epoch_deadline =
       loop_->get_time() + limit_timeout(kDetachTimeout + kEpochChangeTimeout);
   const Duration timeout = is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout;
+  const Kind unforced_kind = is_rollback ? Kind::kReserveForRollback : Kind::kReserve;
   while (loop_->get_time() < epoch_deadline) {
     auto status = send_attachment_command(name, {}, timeout);
     if (!status) return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
     RETURN_IF_ERROR(check_status(*status));
-    const bool is_attached =
-        is_forced ? status->has_active_client : !describe_holder(*status).empty();
+    const bool is_attached = is_forced ? status->has_active_client
+                                       : !describe_holder(*status).empty() ||
+                                             (is_rollback && status->has_possible_reader);
     if (is_attached && loop_->get_time() >= deadline) {
       return tl::unexpected(make_attached_error(name, *status, is_rollback));
     }
     if (!is_attached && (is_forced || !status->may_omit_clients)) {
-      status = send_attachment_command(name, {is_forced ? Kind::kReserveByForce : Kind::kReserve},
+      status = send_attachment_command(name, {is_forced ? Kind::kReserveByForce : unforced_kind},
                                        timeout);
       if (status) {
         RETURN_IF_ERROR(check_status(*status));

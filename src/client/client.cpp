@@ -133,6 +133,8 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
       return {.operation = Operation::kRequestReconnect, .argument = size_bytes};
     case AttachmentCommand::Kind::kReserve:
       return {.operation = Operation::kReserve};
+    case AttachmentCommand::Kind::kReserveForRollback:
+      return {.operation = Operation::kReserve, .argument = kCountDisconnectedReaders};
     case AttachmentCommand::Kind::kReserveByForce:
       return {.operation = Operation::kReserve, .flags = kForceFlag};
     case AttachmentCommand::Kind::kReserveForForcedDeletion:

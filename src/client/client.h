@@ -76,6 +76,8 @@ struct AttachmentCommand {
     // Keeps all clients out until the controller has carried out or cancelled a deletion or a
     // rollback. Fails with kAttachedElsewhere if the volume has a client.
     kReserve,
+    // The same, but a reader that may reconnect counts too.
+    kReserveForRollback,
     // The same, but only a connected client counts.
     kReserveByForce,
     // The same, but no client counts.
@@ -103,6 +105,8 @@ struct AttachmentStatus {
   std::chrono::seconds handover_timeout{};
   // kReserveByForce would fail.
   bool has_active_client = false;
+  // kReserveForRollback would fail.
+  bool has_possible_reader = false;
   VolumeId volume{};
   // Increases with each attach, detach and rollback.
   uint64_t generation = 0;

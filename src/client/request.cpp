@@ -66,6 +66,7 @@ void pass_result(VolumeRequest& request,
                           .may_omit_clients = report.may_omit_clients != 0,
                           .handover_timeout = std::chrono::seconds(report.handover_seconds),
                           .has_active_client = report.has_active_client != 0,
+                          .has_possible_reader = report.has_possible_reader != 0,
                           .volume = report.volume,
                           .generation = report.generation,
                           .reservation = report.reservation};

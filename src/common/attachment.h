@@ -31,7 +31,7 @@ struct Attachment {
   // The number under which the volume is reserved for a deletion or a rollback, or 0.
   uint64_t reservation = 0;
   RollbackOutcome rollback_outcome{};  // Of that reservation.
-  // The NBD sessions that may write or have been fenced. See ClientTable.
+  // The NBD sessions that may read or write, or have been fenced. See ClientTable.
   std::string client_records;
 
   bool operator==(const Attachment&) const = default;

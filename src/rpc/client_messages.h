@@ -219,7 +219,9 @@ struct AttachmentReport {
   uint16_t has_standbys = 0;       // No client has attached since the last permit.
   uint16_t may_omit_clients = 0;   // They are still announcing themselves in a new epoch.
   uint64_t handover_seconds = 0;   // What remains of the permit.
-  uint32_t has_active_client = 0;  // A forced kReserve would fail.
+  uint16_t has_active_client = 0;  // A forced kReserve would fail.
+  // A kReserve with kCountDisconnectedReaders would fail.
+  uint16_t has_possible_reader = 0;
   // With is_holder_connected: the holder has been silent, and its probe is not overdue yet.
   uint16_t is_holder_unconfirmed = 0;
   // Another client may be connected with kMovedOwnerFlag, for a session that is no standby.

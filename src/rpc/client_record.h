@@ -1,6 +1,6 @@
 #pragma once
 
-// What a volume records about an NBD session that may write, from before its handshake ends until
+// What a volume records about an NBD session, from before its handshake ends until
 // its client has certainly ended. Every gateway consults these records, so a client is not new to
 // one that has never seen it, or has lost its session file.
 
@@ -39,12 +39,15 @@ enum class ClientState : uint16_t {
   kAbandoned,
   // Another client has written under the same claim.
   kRevoked,
-  // Only in a request: as kOpen, but a void claim is not inserted. The volume may have removed its
-  // record since, because the client has continued elsewhere.
+  // Only in a request: as kOpen, but a void claim is inserted at most as read-only. The volume may
+  // have removed its record since, because the client has continued elsewhere.
   kReopened,
   // Only in a reply, without a claim: the client may have a session of which only its key is left,
   // possibly that of a deleted volume with the same name.
   kEvicted,
+  // The client cannot write, and has no connection, but may reconnect and continue to read. That
+  // prevents a rollback, but no deletion. Only a record with kOpen changes to this state.
+  kDisconnected,
 };
 
 // Stored as it is. `key` and the claim's owner identify the session.
@@ -54,14 +57,15 @@ struct ClientRecord {
   }
   // Whether no other client has attached since, if `volume_owner` is the last one that has.
   bool is_current(uint64_t volume_owner) const {
-    return state != ClientState::kRevoked && claim.is_current(volume_owner);
+    return is_read_only == 0 && state != ClientState::kRevoked && claim.is_current(volume_owner);
   }
 
   WriteClaim claim;
   ClientKey key{};
   ClientState state{};
   uint16_t has_written = 0;
-  uint32_t reserved = 0;
+  // The record only shows that the session may read. It restricts no later session of any client.
+  uint32_t is_read_only = 0;
   // Only without a tag. Another gateway may see the same client under another key.
   PeerOrigin origin;
 };
@@ -80,6 +84,9 @@ inline std::vector<ClientRecord> decode_client_records(ByteSpan bytes) {
 // the reply to any kReserve, the ClientKeySet of the volume's NBD clients replaces the
 // descriptions.
 inline constexpr uint64_t kIgnoreAllClients = 1;
+// As length_bytes of Operation::kReserve without kForceFlag: a reader that may reconnect counts
+// too.
+inline constexpr uint64_t kCountDisconnectedReaders = 2;
 
 // The payload of Operation::kRequestClaim.
 struct ClaimRequest {

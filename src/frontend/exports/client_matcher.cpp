@@ -55,12 +55,13 @@ ProcessState get_peer_state(const GatewayOptions& options, const SessionRecord& 
                                       : options.get_process_state(record.origin);
 }
 
+bool has_process_ended(const GatewayOptions& options, const SessionRecord& record) {
+  return !is_anonymous(options, record) && get_peer_state(options, record) == ProcessState::kEnded;
+}
+
 bool has_client_ended(const GatewayOptions& options, const SessionRecord& record) {
   // A tag outlives the process that presented it.
-  if ((!record.tag.empty() && !record.is_former_tag_user()) || is_anonymous(options, record)) {
-    return false;
-  }
-  return get_peer_state(options, record) == ProcessState::kEnded;
+  return (record.tag.empty() || record.is_former_tag_user()) && has_process_ended(options, record);
 }
 
 bool is_client_running(const GatewayOptions& options, const SessionRecord& record) {

@@ -22,6 +22,8 @@ ClientKey make_client_key(const GatewayOptions& options, const SessionRecord& re
 bool have_same_peer(const SessionRecord& left, const SessionRecord& right);
 // Of the record's peer, which is a process. A record of an earlier release has no origin.
 ProcessState get_peer_state(const GatewayOptions& options, const SessionRecord& record);
+// Whether the session's client, or its tag's latest user, is a process that has certainly ended.
+bool has_process_ended(const GatewayOptions& options, const SessionRecord& record);
 // Whether the session's client is a process that has certainly ended.
 bool has_client_ended(const GatewayOptions& options, const SessionRecord& record);
 // Whether the session's client, or its tag's latest user, is a process that certainly runs.

@@ -26,6 +26,8 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
 }
 
 void ExportHandle::announce_connection(Client::Callback<void> callback) {
+  session_->is_disconnected_reader = false;
+  if (is_unconfirmed_resume_ && !may_write()) return announce_resumed_reader(std::move(callback));
   const bool needs_attach = is_holder() || (may_write() && is_bug_seeded("open_takes_the_volume"));
   // It clears kNoWriterFlag, and carries kMovedOwnerFlag.
   const bool needs_inspect = (needs_attach && session_->is_broken) || is_moved_writer();
@@ -39,6 +41,16 @@ void ExportHandle::announce_connection(Client::Callback<void> callback) {
     export_->volume->inspect_attachment(/*is_idle=*/false, /*has_no_writer=*/false, finish);
   }
   if (needs_attach) context_.arbiter.attach_volume(session_, export_, finish);
+}
+
+void ExportHandle::announce_resumed_reader(Client::Callback<void> callback) {
+  session_->record.is_abandoned = false;
+  session_->record.recorded_state = ClientState::kAbsent;
+  session_->store_record();
+  on_announced_ = std::move(callback);
+  pending_announcement_count_ = 1;
+  context_.sessions.get_recorder().record_session(
+      session_, lifetime_.guard([this](const Result<>& result) { finish_announcement(result); }));
 }
 
 void ExportHandle::finish_announcement(Result<> result) {
@@ -108,6 +120,8 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
   record.has_client_closed = !session_->is_idle_holder && !context_.arbiter.is_retaining();
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
+  // The record of a void claim prevents a deletion until the next refresh.
+  if (!may_write()) session_->next_refresh_time = {};
   session_->store_record();
   context_.sessions.get_recorder().record_session(session_);
   // The client may reconnect through another gateway at once.

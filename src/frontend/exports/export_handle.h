@@ -58,6 +58,8 @@ class ExportHandle {
   void leave_session(ConnectionEnd end);
 
  private:
+  // Records the session again, because a forced rollback may have removed or abandoned its record.
+  void announce_resumed_reader(Client::Callback<void> callback);
   void finish_announcement(Result<> result);
   void replace_broken_connection();
   bool may_write() const { return session_->may_write(get_volume().get_info()); }

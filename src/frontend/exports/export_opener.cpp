@@ -49,10 +49,6 @@ bool is_last_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& in
          });
 }
 
-bool has_process_ended(const GatewayOptions& options, const SessionRecord& record) {
-  return !is_anonymous(options, record) && get_peer_state(options, record) == ProcessState::kEnded;
-}
-
 // Whether `session` is that of a tag which has not written here, and whose process has ended.
 bool is_unused_tag_session(const GatewayOptions& options, const Session& session) {
   const SessionRecord& record = session.record;

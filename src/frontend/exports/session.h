@@ -42,7 +42,7 @@ struct Session {
   SessionRecord record;
   SessionFile* file = nullptr;  // Null once the session's slot has been freed.
   size_t slot = 0;
-  // In the file and, unless it is a reader's, in the volume.
+  // In the file and, unless it is a snapshot's, in the volume.
   bool is_durable = false;
   bool is_recording = false;  // Belongs to SessionRecorder.
   // The connections that accept commands.
@@ -51,6 +51,8 @@ struct Session {
   bool is_broken = false;
   // `is_broken` has been cleared. Not stored, because every loaded session is broken.
   bool has_resumed = false;
+  // See ClientState::kDisconnected.
+  bool is_disconnected_reader = false;
   // The session is a writer, and the others that must not share its claim are revoked. Not stored,
   // because shared_exports may change at a restart.
   bool is_admitted_writer = false;

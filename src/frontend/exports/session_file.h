@@ -48,8 +48,10 @@ struct SessionRecord {
   ClientRecord make_client_record() const {
     const bool has_written =
         may_have_written || role == SessionRole::kWriter || role == SessionRole::kRevoked;
-    ClientRecord record{
-        .claim = claim, .key = key, .has_written = static_cast<uint16_t>(has_written)};
+    ClientRecord record{.claim = claim,
+                        .key = key,
+                        .has_written = static_cast<uint16_t>(has_written),
+                        .is_read_only = role == SessionRole::kReader ? 1U : 0U};
     if (tag.empty()) {
       record.origin = get_client_kind(key) == ClientKind::kProcess ? origin : origin.omit_process();
     }
@@ -68,8 +70,7 @@ struct SessionRecord {
   // For a snapshot, `owner` is its sequence.
   WriteClaim claim;
   SessionRole role{};
-  // The client has disconnected or ended, or the claim is void, so no writer is expected to
-  // reconnect.
+  // The client has disconnected, has ended or cannot resume, so no reconnect is expected.
   bool is_abandoned = false;
   // Of the client when the session started. 0 in a file before version 3.
   ClientKey key{};

@@ -2,22 +2,27 @@
 
 #include <algorithm>
 
+#include "rpc/lineage.h"
+
 namespace buddy {
 namespace {
 
 // The state that the volume must get next.
-ClientState get_next_state(const SessionRecord& record) {
+ClientState get_next_state(const Session& session) {
+  const SessionRecord& record = session.record;
   if (record.is_ended) return ClientState::kAbsent;
+  if (record.is_abandoned && record.role == SessionRole::kReader) return ClientState::kAbandoned;
   if (record.recorded_state == ClientState::kAbsent) return ClientState::kOpen;
   if (record.role == SessionRole::kRevoked) return ClientState::kRevoked;
-  return record.is_abandoned ? ClientState::kAbandoned : ClientState::kOpen;
+  if (record.is_abandoned) return ClientState::kAbandoned;
+  return session.is_disconnected_reader ? ClientState::kDisconnected : ClientState::kOpen;
 }
 
 // An update without a reply may have inserted the record, so every release is sent.
 bool needs_update(const Session& session) {
   const SessionRecord& record = session.record;
-  return session.file != nullptr && record.role != SessionRole::kReader &&
-         (record.is_ended || get_next_state(record) != record.recorded_state);
+  return session.file != nullptr && !is_snapshot_path(record.volume_name) &&
+         (record.is_ended || get_next_state(session) != record.recorded_state);
 }
 
 }  // namespace
@@ -38,7 +43,7 @@ void SessionRecorder::record_session(const std::shared_ptr<Session>& session,
 }
 
 void SessionRecorder::release_session(const std::shared_ptr<Session>& session) {
-  if (session->record.role == SessionRole::kReader) return free_session(*session);
+  if (is_snapshot_path(session->record.volume_name)) return free_session(*session);
   session->store_record();
   ended_sessions_.push_back(session);
   record_session(session);
@@ -70,7 +75,7 @@ bool SessionRecorder::has_unfinished_update() const {
 void SessionRecorder::send_update(Update update, const Result<std::shared_ptr<Export>>& target) {
   const SessionRecord& record = update->session->record;
   ClientRecord change = record.make_client_record();
-  change.state = get_next_state(record);
+  change.state = get_next_state(*update->session);
   const auto finish = std::bind_front(&SessionRecorder::finish_update, this, update, change.state);
   if (!target) return finish(tl::unexpected(target.error()));
   // The name may belong to another volume by now.

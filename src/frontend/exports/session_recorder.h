@@ -1,6 +1,6 @@
 #pragma once
 
-// Keeps the volume's ClientRecord of each session that may write equal to the session. A session is
+// Keeps the volume's ClientRecord of each session equal to the session. A session is
 // in its file before the volume has it, and stays there until the volume has removed it, so a crash
 // of the gateway leaves no record that nobody would remove.
 
@@ -17,7 +17,7 @@ class SessionRecorder {
       : exports_(exports), on_finished_(std::move(on_finished)) {}
 
   // Starts an update, unless one is running or the volume has the session's state. `callback` gets
-  // the result of a new session's first update, possibly inside this call.
+  // the result of the update that this call starts, or else success, possibly inside this call.
   void record_session(const std::shared_ptr<Session>& session,
                       Client::Callback<void> callback = nullptr);
   // Removes the volume's record of an ended session, and then frees its slot.

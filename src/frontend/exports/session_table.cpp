@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "frontend/exports/client_matcher.h"
+#include "rpc/lineage.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -126,6 +127,7 @@ void SessionTable::handle_records(SessionFile& file, Result<SessionFile::RecordM
                                                              .is_durable = true,
                                                              .is_broken = true,
                                                              .awaits_first_reconnect = true});
+      session->is_disconnected_reader = record.recorded_state == ClientState::kDisconnected;
       if (record.is_ended) {
         recorder_.release_session(session);
       } else {
@@ -167,6 +169,17 @@ void SessionTable::abandon_session(const std::shared_ptr<Session>& session) {
   release_export(session);
 }
 
+void SessionTable::update_disconnected_reader(const std::shared_ptr<Session>& session) {
+  const SessionRecord& record = session->record;
+  // A later process with the same tag has read nothing yet.
+  if (is_snapshot_path(record.volume_name) || has_process_ended(options_, record)) {
+    return abandon_session(session);
+  }
+  session->is_disconnected_reader = true;
+  recorder_.record_session(session);
+  release_export(session);
+}
+
 void SessionTable::update_retained_exports() {
   retention_timer_->start(kRetentionInterval);
   recorder_.retry_releases();
@@ -178,8 +191,8 @@ void SessionTable::update_retained_exports() {
     if (session->is_durable) recorder_.record_session(session);
     const SessionRecord& record = session->record;
     if (!session->is_broken || !session->sockets.empty() || record.is_abandoned) continue;
-    if (record.role == SessionRole::kReader) {
-      abandon_session(session);
+    if (record.role == SessionRole::kReader || session->is_disconnected_reader) {
+      update_disconnected_reader(session);
     } else if (session->is_idle_holder &&
                get_peer_state(options_, record) == ProcessState::kEnded) {
       release_export(session);
@@ -232,9 +245,10 @@ void SessionTable::check_claim(const std::shared_ptr<Session>& session,
   if (!status && !is_retryable(status.error().code)) return abandon_session(session);
   if (!status || session->retained_export == nullptr) return;
   const VolumeInfo info = session->retained_export->data->get_info();
-  if (!is_same_export(session->record, info) || !session->may_write(info)) {
+  if (!is_same_export(session->record, info) || session->is_fenced(info)) {
     return abandon_session(session);
   }
+  if (!session->may_write(info)) return update_disconnected_reader(session);
   // Without a holder, the previous gateway process has seen the connection end.
   const bool was_connected = session->is_moved_writer(info)
                                  ? !session->record.has_client_closed

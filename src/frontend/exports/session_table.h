@@ -55,6 +55,8 @@ class SessionTable {
   void wait_for_files(std::list<SessionFile>::iterator first, SessionFile::Callback callback);
   void remove_ended_processes();
   void abandon_session(const std::shared_ptr<Session>& session);
+  // For a broken session that cannot write, but may resume.
+  void update_disconnected_reader(const std::shared_ptr<Session>& session);
   // Keeps the volumes of the clients that may still reconnect and write open, and no others.
   void update_retained_exports();
   void check_claim(const std::shared_ptr<Session>& session, const Result<AttachmentStatus>& status);

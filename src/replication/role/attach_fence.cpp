@@ -186,6 +186,11 @@ AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
   return decision;
 }
 
+bool AttachFence::awaits_client_record(Operation operation) const {
+  return operation != Operation::kInspect && newest_.generation == copy_.attachment.generation &&
+         newest_.client_records != copy_.attachment.client_records;
+}
+
 bool AttachFence::has_expired_permit() const {
   return newest_.handover_seconds != 0 && !has_permit() && !is_change_in_flight();
 }
@@ -213,12 +218,14 @@ Attachment AttachFence::begin_rollback(Sequence snapshot) {
   const uint64_t owner = generate_owner();
   std::erase_if(users_, [](const auto& user) { return user.second.owner != 0; });
   inherit_clients(newest_);
+  ClientTable table(newest_.client_records);
+  table.abandon_readers();
   return newest_ = {.generation = newest_.generation + 1,
                     .client = ClientId{2 * snapshot},
                     .owner = owner,
                     .last_owner = owner,
                     .reservation = newest_.reservation,
-                    .client_records = newest_.client_records};
+                    .client_records = table.encode_records()};
 }
 
 Attachment AttachFence::end_rollback(RollbackOutcome outcome) {
@@ -259,7 +266,9 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   AttachmentReport report{
       .has_standbys = static_cast<uint16_t>(is_handover_pending()),
       .may_omit_clients = static_cast<uint16_t>(may_omit_clients()),
-      .has_active_client = check_other_writers({}) == ReplyStatus::kAttachedElsewhere ? 1U : 0U,
+      .has_active_client =
+          static_cast<uint16_t>(check_other_writers({}) == ReplyStatus::kAttachedElsewhere),
+      .has_possible_reader = static_cast<uint16_t>(has_possible_reader()),
       .may_have_moved_owner = static_cast<uint16_t>(may_have_other_moved_owner(request.client)),
       .volume = request.header.volume,
       .generation = attachment.generation,
@@ -272,7 +281,7 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   }
   std::string lines;
   for (const ClientId client : list_clients()) lines += clients_.describe_client(client) + '\n';
-  if (lines.empty() && has_possible_writer()) lines = "an NBD client whose gateway is absent\n";
+  if (lines.empty() && has_open_session()) lines = "an NBD client whose gateway is absent\n";
   if (has_permit()) {
     report.handover_seconds =
         std::chrono::ceil<std::chrono::seconds>(permit_deadline_ - runtime_.get_time()).count();
@@ -349,9 +358,13 @@ std::vector<ClientId> AttachFence::list_clients() const {
   return clients;
 }
 
-bool AttachFence::has_possible_writer() const {
-  const Attachment& attachment = copy_.attachment;
-  return ClientTable(attachment.client_records).has_possible_writer(attachment.owner);
+bool AttachFence::has_open_session() const {
+  const ClientTable table(copy_.attachment.client_records);
+  return table.has_possible_writer(copy_.attachment.owner) || table.has_open_reader();
+}
+
+bool AttachFence::has_possible_reader() const {
+  return ClientTable(copy_.attachment.client_records).has_possible_reader();
 }
 
 bool AttachFence::is_user_present(ClientId client, const User& user) const {
@@ -426,7 +439,10 @@ AttachFence::Decision AttachFence::decide_reservation(const PendingRequest& requ
                          newest_.rollback_outcome == RollbackOutcome::kNone;
   if (is_reserved() && !is_unused) return ReplyStatus::kRollingBack;
   if (!has_flag(request.header, kForceFlag)) {
-    if (!list_clients().empty() || has_possible_writer()) return ReplyStatus::kAttachedElsewhere;
+    if (!list_clients().empty() || has_open_session() ||
+        (request.header.length_bytes == kCountDisconnectedReaders && has_possible_reader())) {
+      return ReplyStatus::kAttachedElsewhere;
+    }
     if (may_omit_clients()) return ReplyStatus::kWaitingForWriter;
   }
   if (request.header.length_bytes != kIgnoreAllClients) {
@@ -452,7 +468,8 @@ AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& re
 
 AttachFence::Decision AttachFence::decide_client_record(const PendingRequest& request) const {
   const ClientRecord update = decode_client_records(request.data.span()).at(0);
-  if (update.state > ClientState::kReopened || get_client_kind(update.key) == ClientKind{}) {
+  if (update.state > ClientState::kDisconnected || update.state == ClientState::kEvicted ||
+      get_client_kind(update.key) == ClientKind{}) {
     return ReplyStatus::kInvalidRequest;
   }
   // A session file may be from another cluster, whose volume had the same identifier.

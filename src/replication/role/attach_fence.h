@@ -16,8 +16,8 @@
 // holder has left, a further permit only renews the pending one, even if that has expired.
 //
 // Attachment::client_records has the claims that gateways have recorded for their sessions. They do
-// not decide whether a claim is valid, but one that may still write prevents a reservation without
-// force.
+// not decide whether a claim is valid, but a session that may still read or write prevents a
+// reservation without force.
 //
 // A reservation makes the check for clients and a deletion or a rollback one step. It is a log
 // entry that keeps every client out, and has the number after the view's decided_reservation. The
@@ -83,6 +83,8 @@ class AttachFence {
   // The snapshot of the rollback that holds the volume, or 0.
   Sequence get_rollback_snapshot() const;
   bool is_change_in_flight() const { return newest_ != copy_.attachment; }
+  // Whether decide_change would refuse `operation` because a session's record is uncommitted.
+  bool awaits_client_record(Operation operation) const;
 
   ClientReply make_reply(ReplyStatus status, Epoch epoch) const;
   // The payload of a successful reply to a control operation.
@@ -136,8 +138,9 @@ class AttachFence {
   void mark_disconnected_readers();
   // The holder, standbys and readers, with the holder first.
   std::vector<ClientId> list_clients() const;
-  // A recorded session may still write, even if its gateway is absent.
-  bool has_possible_writer() const;
+  // A recorded session may still write or has the volume open, even if its gateway is absent.
+  bool has_open_session() const;
+  bool has_possible_reader() const;
   bool may_omit_clients() const { return was_opened_ && is_discovering_clients(); }
   // A reserved volume's content may be about to change.
   bool are_reads_blocked() const;

@@ -10,6 +10,12 @@ ClientRecord make_record(ClientKind kind, const std::string& name, uint64_t owne
   return {{.owner = owner, .owner_limit = owner}, make_client_key(kind, name), ClientState::kOpen};
 }
 
+ClientRecord make_read_only_record(uint64_t owner) {
+  ClientRecord record = make_record(ClientKind::kTag, "reader", owner);
+  record.is_read_only = 1;
+  return record;
+}
+
 ClientState get_state(const ClientTable& table, ClientKey key) {
   const auto records = ClientTable(table.encode_records()).list_records(key);
   return records.empty() ? ClientState::kAbsent : records.front().state;
@@ -51,6 +57,65 @@ TEST(ClientTableTest, RestartedGatewayInsertsNoVoidClaim) {
   ASSERT_EQ(records.size(), 1U);
   EXPECT_EQ(records[0].claim.owner, 3U);
   EXPECT_EQ(records[0].state, ClientState::kOpen);
+}
+
+TEST(ClientTableTest, ReaderCountsUntilItEndsAndRestrictsNoClient) {
+  ClientTable table;
+  ClientRecord reader = make_read_only_record(1);
+  table.update_record(reader, 0);
+  EXPECT_TRUE(table.has_open_reader());
+  EXPECT_FALSE(table.has_possible_writer(0));
+  EXPECT_EQ(get_state(table, reader.key), ClientState::kAbsent);
+  EXPECT_EQ(table.encode_all_keys(), "");
+  reader.state = ClientState::kDisconnected;
+  table.update_record(reader, 0);
+  EXPECT_FALSE(table.has_open_reader());
+  EXPECT_TRUE(table.has_possible_reader());
+  reader.state = ClientState::kAbandoned;
+  table.update_record(reader, 0);
+  EXPECT_EQ(table.encode_records(), "");
+}
+
+TEST(ClientTableTest, AbandonedReaderCountsAgainOnlyAfterItsReconnect) {
+  for (ClientRecord reader : {make_read_only_record(1), make_record(ClientKind::kTag, "vm", 1)}) {
+    ClientTable table;
+    table.update_record(reader, 0);
+    table.abandon_readers();
+    reader.state = ClientState::kDisconnected;
+    table.update_record(reader, 2);
+    EXPECT_FALSE(table.has_possible_reader());
+    reader.state = ClientState::kReopened;
+    table.update_record(reader, 2);
+    EXPECT_TRUE(table.has_open_reader());
+  }
+}
+
+TEST(ClientTableTest, ReaderCountsAfterItsClientHasWrittenInAnotherSession) {
+  ClientTable table;
+  for (const uint64_t owner : {1, 2}) {
+    table.update_record(make_record(ClientKind::kProcess, "tool", owner), 0);
+  }
+  table.record_attach(2);
+  EXPECT_TRUE(table.has_possible_reader());
+}
+
+TEST(ClientTableTest, ReadersBeyondTheCapacityCountAndEvictNoOtherSession) {
+  ClientTable table;
+  const ClientRecord guest = make_record(ClientKind::kProcess, "guest", 1);
+  table.update_record(guest, 0);
+  for (const ClientState state : {ClientState::kOpen, ClientState::kAbsent}) {
+    for (uint64_t owner = 2; owner < 2 + ClientTable::kMaxSessionCount; ++owner) {
+      ClientRecord reader = make_read_only_record(owner);
+      reader.state = state;
+      table.update_record(reader, 0);
+    }
+    EXPECT_EQ(get_state(table, guest.key), ClientState::kOpen);
+  }
+  table.record_attach(1);
+  EXPECT_FALSE(table.has_open_reader());
+  EXPECT_TRUE(ClientTable(table.encode_records()).has_possible_reader());
+  table.abandon_readers();
+  EXPECT_FALSE(table.has_possible_reader());
 }
 
 TEST(ClientTableTest, ReadersNeverEvictTheLatestWritersThatFillHalfTheTable) {

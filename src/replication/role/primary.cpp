@@ -83,8 +83,11 @@ void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
     return send_refusal(request, status);
   }
-  if (AttachFence::is_control_operation(request.header.operation))
+  if (AttachFence::is_control_operation(request.header.operation)) {
+    if (fence_.awaits_client_record(request.header.operation))
+      return change_queue_.push_back(std::move(request));
     return change_attachment(std::move(request));
+  }
   // A snapshot never changes, so even a deposed primary has its content right.
   if (request.header.snapshots.selected != 0) return start_query({std::move(request)});
   if (is_query(request.header.operation)) {
@@ -120,7 +123,7 @@ void Primary::handle_store_progress() {
 }
 
 size_t Primary::count_requests() const {
-  return append_queue_.size() + commit_queue_.size() + queries_.size() +
+  return append_queue_.size() + change_queue_.size() + commit_queue_.size() + queries_.size() +
          unconfirmed_replies_.size();
 }
 
@@ -242,6 +245,12 @@ void Primary::advance_queues() {
   while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
   append_zeroings();
   lineage_.advance();
+  while (!change_queue_.empty() &&
+         !fence_.awaits_client_record(change_queue_.front().header.operation)) {
+    PendingRequest request = std::move(change_queue_.front());
+    change_queue_.pop_front();
+    change_attachment(std::move(request));
+  }
 }
 
 // Zeroings overtake a write that lacks space. A client sends no overlapping requests at once, and
@@ -436,6 +445,7 @@ void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) 
     merge_cache_.release(append_queue_.front().header);
     append_queue_.pop_front();
   }
+  std::erase_if(change_queue_, try_refuse);
   std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
   std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second.request); });
   std::erase_if(unconfirmed_replies_,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "replication/lineage/lineage_executor.h"
 #include "replication/role/attach_fence.h"
@@ -101,6 +102,9 @@ class Primary {
   LineageExecutor lineage_;
 
   std::deque<PendingRequest> append_queue_;
+  // See AttachFence::awaits_client_record. With refusals instead, the opens of readers could starve
+  // another gateway, which would then ask for a failover.
+  std::list<PendingRequest> change_queue_;
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
