@@ -11,7 +11,6 @@ answer to the complaint about a silent primary, names the new epoch.
 
 **Cost.** Two small requests per second for each such volume during an outage of the control plane.
 
-**Still open.** A gateway that does not reach the new primary within 3 s cannot announce its reader. That needs a record of each
-read-only session in the log, which would make a reader's open wait for a write, and would let a killed reader prevent a deletion. It was not built.
+That left a gateway that does not reach the new primary at all. See [unrecorded-reader.md](unrecorded-reader.md).
 
-**Test.** `test_reader_of_a_cut_off_gateway_prevents_a_rollback_after_a_failover`. Its `server` cases are expected to fail.
+**Test.** The `controller` cases of `test_reader_of_a_cut_off_gateway_prevents_a_rollback_after_a_failover`.

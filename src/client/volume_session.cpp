@@ -122,6 +122,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
       fail_request(queue_.get_oldest(), make_timeout_error());
     }
   }
+  send_due_announcement();
   if (!route_ || queue_.is_empty()) return false;
   for (RequestPart& part : parts_) flow_control_.release_overdue_attempt(part, now);
   check_deferred_parts(now);
@@ -160,6 +161,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     has_io_timed_out_ = false;
   }
   attach_.record_owner(part->operation, reply);
+  if (part->operation == Operation::kInspect &&
+      (reply.status == ReplyStatus::kOk || is_final(reply.status))) {
+    is_announcement_due_ = false;
+  }
   if (reply.status != ReplyStatus::kOk) {
     attach_.record_writer_wait(reply.status, part->request->submit_time,
                                context_.runtime.get_time());
@@ -188,6 +193,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_refusal(*part, reply);
   }
   start_ready_parts();
+  send_due_announcement();
 }
 
 bool VolumeSession::must_abandon_request(RequestList::iterator request, ReplyStatus refusal) const {
@@ -419,12 +425,20 @@ void VolumeSession::resend_in_new_epoch() {
   if (primary != nullptr && !is_bug_seeded("new_pair_inherits_small_window"))
     flow_control_.handle_path_change(primary->get_round_trip());
   send_unsent_parts();
-  announce_client();
+  is_announcement_due_ = attach_.is_reader() || attach_.is_standby();
+  send_due_announcement();
+}
+
+void VolumeSession::send_due_announcement() {
+  if (is_announcement_due_) announce_client();
 }
 
 void VolumeSession::announce_client() {
-  if (route_ && attach_.needs_announcement() && queue_.is_empty()) {
-    enqueue({.operation = Operation::kInspect, .flags = idle_flag_}, context_.options.io_timeout);
+  if (route_ && !is_detaching_ && queue_.is_empty() &&
+      (is_announcement_due_ || attach_.needs_announcement())) {
+    // A later request cannot time out before this one.
+    enqueue({.operation = Operation::kInspect, .flags = idle_flag_},
+            std::min(context_.options.io_timeout, kMaxSetupTimeout));
   }
 }
 

@@ -58,8 +58,8 @@ class VolumeSession final : public ServerLink::User,
   void probe_primary() {
     if (route_ && route_->get_primary() != nullptr) route_->get_primary()->probe_server();
   }
-  // Tells the primary of an idle standby or reader, which the log does not record. The reply, or
-  // that of the buddy, reveals a newer epoch.
+  // Tells the primary of an idle standby or reader, whose client the log does not record. The
+  // reply, or that of the buddy, reveals a newer epoch.
   void announce_client();
   // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
@@ -107,6 +107,7 @@ class VolumeSession final : public ServerLink::User,
   void send_part(RequestPart& part);
   void send_unsent_parts();
   void resend_in_new_epoch();
+  void send_due_announcement();
 
   void reset_backoff(RequestPart& served_part);
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
@@ -151,6 +152,9 @@ class VolumeSession final : public ServerLink::User,
   bool is_taking_over_ = false;
   MonotonicTime abandon_time_ = MonotonicTime::min();
   bool is_detaching_ = false;
+  // This epoch's primary may not know the standby or reader. A reader may have been fenced without
+  // noticing, so this applies to one that is the holder too.
+  bool is_announcement_due_ = false;
   // The latest submitted request's kIdleFlag and kNoWriterFlag, which a new primary must learn too.
   uint32_t idle_flag_ = 0;
 

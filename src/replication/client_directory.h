@@ -33,6 +33,8 @@ class ClientDirectory {
   // One line. A client without a channel is described by its identifier.
   virtual std::string describe_client(ClientId client) const = 0;
   virtual void send_notice(ClientId client, const ReconnectNotice& notice) = 0;
+  // Whether the notice that was sent at `send_time` has arrived. If unknown, probes its channel.
+  virtual bool confirm_notice(ClientId client, MonotonicTime send_time) = 0;
 
  protected:
   ~ClientDirectory() = default;

@@ -1,5 +1,7 @@
 #include "server/client_sessions.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "health/channel_monitor.h"
 
@@ -37,6 +39,7 @@ class ClientSessions::Session final : public Connection::Handler {
   }
 
   ClientId get_client() const { return client_; }
+  MonotonicTime get_start_time() const { return start_time_; }
   const std::string& get_description() const { return description_; }
   Channel& get_channel() const { return connection_->get_channel(); }
 
@@ -105,6 +108,7 @@ class ClientSessions::Session final : public Connection::Handler {
   const uint64_t number_;
   const ClientId client_;
   const std::string description_;
+  const MonotonicTime start_time_ = owner_.runtime_.get_time();
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
   std::optional<MonotonicTime> probe_time_;
@@ -172,8 +176,17 @@ std::string ClientSessions::describe_client(ClientId client) const {
 
 void ClientSessions::send_notice(ClientId client, const ReconnectNotice& notice) {
   for (const auto& [number, session] : sessions_) {
-    if (session->get_client() == client) session->get_channel().send(notice);
+    if (session->get_client() == client) session->get_channel().send(notice, {}, Priority::kUrgent);
   }
+}
+
+// The notice has the priority of a probe, which therefore cannot overtake it.
+bool ClientSessions::confirm_notice(ClientId client, MonotonicTime send_time) {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    Session& session = *entry.second;
+    return session.get_client() == client && session.get_start_time() <= send_time &&
+           session.probe_path(send_time + 1ns, /*accepts_write=*/false) == ClientPath::kConfirmed;
+  });
 }
 
 void ClientSessions::expire_sessions() {

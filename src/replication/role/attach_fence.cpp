@@ -391,6 +391,7 @@ bool AttachFence::record_change(const PendingRequest& request) {
     change.repeated_owner = previous->repeated_owner;
     change.permit_arrival_time = previous->permit_arrival_time;
     change.reconnect_arrival_time = previous->reconnect_arrival_time;
+    change.sent_notice = std::move(previous->sent_notice);
     last_changes_.erase(previous);
   } else if (last_changes_.size() == kMaxRecordedClients) {
     last_changes_.erase(last_changes_.begin());
@@ -639,10 +640,15 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
   return changed;
 }
 
-// A notice is lost with its channel, so each client must first prove that its channel works. The
-// notices are sent only once, because an anonymous guest survives only one broken connection.
+// A notice is lost with its channel, so each client must prove that its channel works, before and
+// after it. The notices are sent only once, because an anonymous guest survives only one broken
+// connection.
 ReplyStatus AttachFence::request_reconnect(const ClientRequest& request) {
   // record_change has moved the client's entry to the end.
+  std::optional<SentNotice>& sent_notice = last_changes_.back().sent_notice;
+  if (sent_notice && sent_notice->size_bytes == request.length_bytes) {
+    return check_sent_notice(sent_notice);
+  }
   std::optional<MonotonicTime>& arrival_time = last_changes_.back().reconnect_arrival_time;
   if (!arrival_time) arrival_time = runtime_.get_time();
   bool are_all_confirmed = !may_omit_clients();
@@ -657,6 +663,22 @@ ReplyStatus AttachFence::request_reconnect(const ClientRequest& request) {
   const ReconnectNotice notice{.volume = request.volume, .size_bytes = request.length_bytes};
   if (!users_.contains(newest_.client)) clients_.send_notice(newest_.client, notice);
   for (const auto& [client, user] : users_) clients_.send_notice(client, notice);
+  if (!are_all_confirmed) return ReplyStatus::kClientUnreachable;
+  sent_notice = SentNotice{runtime_.get_time(), notice.size_bytes, list_clients()};
+  return check_sent_notice(sent_notice);
+}
+
+ReplyStatus AttachFence::check_sent_notice(std::optional<SentNotice>& notice) {
+  SentNotice& sent = notice.value();
+  const std::vector<ClientId> clients = list_clients();
+  std::erase_if(sent.unconfirmed_clients, [&](ClientId client) {
+    return std::ranges::count(clients, client) == 0 || clients_.confirm_notice(client, sent.time);
+  });
+  const bool are_all_confirmed = sent.unconfirmed_clients.empty();
+  if (!are_all_confirmed && runtime_.get_time() < sent.time + kClientPresenceTimeout) {
+    return ReplyStatus::kWaitingForWriter;
+  }
+  notice.reset();
   return are_all_confirmed ? ReplyStatus::kOk : ReplyStatus::kClientUnreachable;
 }
 

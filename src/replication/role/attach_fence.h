@@ -104,6 +104,12 @@ class AttachFence {
     MonotonicTime last_inspect_time = MonotonicTime::min();
   };
 
+  struct SentNotice {
+    MonotonicTime time;
+    uint64_t size_bytes = 0;
+    std::vector<ClientId> unconfirmed_clients;
+  };
+
   struct LastChange {
     ClientId client{};
     uint64_t connection_number = 0;
@@ -111,6 +117,7 @@ class AttachFence {
     // Of the first attempt of a kAllowHandover that still waits.
     std::optional<MonotonicTime> permit_arrival_time;
     std::optional<MonotonicTime> reconnect_arrival_time;  // Likewise, of a kRequestReconnect.
+    std::optional<SentNotice> sent_notice;                // Replaces reconnect_arrival_time.
   };
 
   // Anonymous sessions that could still write at a kForgetClients, when no client was connected.
@@ -170,6 +177,8 @@ class AttachFence {
   Decision replace_holder(const PendingRequest& request, uint64_t owner) const;
   Decision allow_handover(uint64_t timeout_seconds);
   ReplyStatus request_reconnect(const ClientRequest& request);
+  // Resets `notice`, which has a value, unless the result is a wait.
+  ReplyStatus check_sent_notice(std::optional<SentNotice>& notice);
 
   WriteClaim make_claim(const PendingRequest& request) const;
   Buffer make_claim_report(const PendingRequest& request) const;

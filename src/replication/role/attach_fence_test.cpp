@@ -18,6 +18,7 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
   ClientPath probe_path(ClientId, MonotonicTime, bool) override { return ClientPath::kSilent; }
   std::string describe_client(ClientId client) const override { return fmt::to_string(client); }
   void send_notice(ClientId, const ReconnectNotice&) override {}
+  bool confirm_notice(ClientId, MonotonicTime) override { return false; }
 
   // Commits the decision at once.
   ReplyStatus submit_request(ClientId client, ClientRequest header, Buffer data = {}) {

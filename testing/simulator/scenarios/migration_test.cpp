@@ -132,6 +132,27 @@ TEST_F(UnforcedGatewayTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
   EXPECT_TRUE(cluster->run_until([&] { return result && *result; }));
 }
 
+// Repeated refusals would make a gateway ask for a failover.
+TEST_F(UnforcedGatewayTest, ConcurrentRecordsOfReadersCauseNoRefusal) {
+  const Handle holder = start_writer(0);
+  std::vector<Handle> readers(8);
+  for (size_t index = 0; index < readers.size(); ++index) {
+    readers[index] = open_export(index % 2).value();
+  }
+  size_t record_count = 0;
+  size_t refusal_count = 0;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    const auto request = frame.decode_header<ClientRequest>();
+    const auto reply = frame.decode_header<ClientReply>();
+    if (request && request->operation == Operation::kRecordClient) ++record_count;
+    if (reply && reply->status == ReplyStatus::kUnavailable) ++refusal_count;
+  });
+  for (const Handle& reader : readers) reader->detach([](const Result<>&) {});
+  cluster->run_for(2s);
+  EXPECT_GE(record_count, readers.size());
+  EXPECT_EQ(refusal_count, 0U);
+}
+
 TEST_F(UnforcedGatewayTest, FirstWriteWaitsForAHolderThatReturnsOnlyToDetach) {
   const Handle holder = start_writer(0);
   SimulatedHost& host = cluster->get_gateways()[0].get_host();

@@ -1,0 +1,35 @@
+"""`volume resize --reconnect` with a gateway that is cut off after its probe."""
+
+import select
+import signal
+import time
+
+import nbd
+
+from gateways import Gateway
+from harness import BUDDY, SECTOR
+from namespaces import in_private_namespaces
+from nbd_tools import start_tool
+from partitions import get_hosts, start_partitionable_cluster
+
+
+@in_private_namespaces
+def test_successful_resize_closes_the_connection_of_the_holder(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    cluster.create_volume("disk", "1M")
+    hosts = get_hosts(cluster, "gateway"), get_hosts(cluster, "server")
+    holder, reader = nbd.NBD(), nbd.NBD()
+    holder.connect_uri(cluster.get_uri("disk+holder"))
+    holder.pwrite(SECTOR, 0)
+    with Gateway(cluster) as slow_gateway:
+        reader.connect_uri(slow_gateway.get_uri("disk+reader"))
+        time.sleep(4)  # The primary has stopped waiting for the clients of an earlier epoch.
+        slow_gateway.process.send_signal(signal.SIGSTOP)
+        with start_tool(BUDDY, "volume", "resize", "disk", "--size", "2M", "--reconnect",
+                        "--config", cluster.config) as resize:
+            time.sleep(1)  # The holder's gateway answers its probe.
+            with network.drop_packets(*hosts):
+                slow_gateway.process.send_signal(signal.SIGCONT)
+                resize.wait(30)
+                time.sleep(14)  # The gateway closes its silent channel to the primary.
+        assert resize.returncode != 0 or select.select([holder.aio_get_fd()], [], [], 15)[0]
