@@ -10,7 +10,7 @@
 namespace buddy {
 
 // Peers of different versions refuse each other, and close the channel with kVersionMismatchCode.
-inline constexpr uint16_t kProtocolVersion = 5;
+inline constexpr uint16_t kProtocolVersion = 6;
 inline constexpr ErrorCode kVersionMismatchCode = ErrorCode::kFailedPrecondition;
 
 using Nonce = std::array<std::byte, 16>;
