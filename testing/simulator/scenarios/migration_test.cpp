@@ -137,7 +137,7 @@ TEST_F(UnforcedGatewayTest, ConcurrentRecordsOfReadersCauseNoRefusal) {
   const Handle holder = start_writer(0);
   std::vector<Handle> readers(8);
   for (size_t index = 0; index < readers.size(); ++index) {
-    readers[index] = open_export(index % 2).value();
+    readers[index] = open_export(index % 2, {.is_reader = true}).value();
   }
   size_t record_count = 0;
   size_t refusal_count = 0;
