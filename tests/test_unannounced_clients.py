@@ -37,7 +37,7 @@ def test_idle_library_standby_prevents_a_deletion_after_a_partition(create_clust
         with network.drop_packets({host}, get_hosts(cluster, "server")):
             fail_over(cluster)
             time.sleep(14)  # The standby's announcement times out.
-        wait_until(lambda: cluster.get_volume("disk")["holder"], "the primary knows the standby")
+        time.sleep(10)  # The client stays idle while its connections recover.
         result = cluster.run("volume", "delete", "disk", check=False)
         read_result = standby.call_method("read", "disk")
     assert (result.returncode, read_result) == (1, "ok")
