@@ -13,3 +13,11 @@ It was a regression of the change that split reads.
 **Rerun.** The fixed cases pass. The random version lost one reply in 75,694, and the gateway logged "another client has taken the volume".
 By the code, `DISC` ends a session while its submitted reads are outstanding, so the next client's write can fence them. That rule is older
 than this bug, and the case was not repeated.
+
+**Open.** `test_nbd_read_before_disconnect.py` shows that case. None of these options was built:
+
+| option | objection |
+| --- | --- |
+| Answer the read although its client is fenced | A repeated read can return the data of a successor at another gateway |
+| End the session, or detach, only after the reads | A client that exits without awaiting them would give its successor a read-only export |
+| Let the next attach wait for the reads | It covers only the same gateway, and a stalled read would stall the new guest's first write |

@@ -1,11 +1,15 @@
 """Controllers create a new cluster after a lost log, while the lost cluster's processes run."""
 
+import functools
 import subprocess
 
 import pytest
 
 from control_plane import bootstrap_etcd, destroy_control_plane, has_finding
+from gateways import Gateway
 from harness import SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import run_tool, start_qemu, start_qemu_io, try_write
 
 
 def wait_for_leader(cluster):
@@ -57,3 +61,53 @@ def test_empty_cluster_with_servers_is_reported_and_replaces_no_backup(cluster):
     assert "another cluster" in cluster.run_failing("control", "backup", backup)
     assert backup.read_bytes() == content
     wait_until(lambda: has_finding(cluster, "no_cluster"), "the lost log is reported")
+
+
+def create_snapshot(cluster, byte):
+    assert try_write(cluster.get_uri("disk"), byte)
+    cluster.run("snapshot", "create", "disk@base")
+
+
+@known_bug("each cluster reuses the identifiers in a snapshot's session", is_intermittent=True)
+def test_reader_resumes_only_on_the_snapshot_of_its_cluster(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    create_snapshot(cluster, 0x11)
+    with Gateway(cluster) as gateway, \
+            start_qemu_io(gateway.get_qemu_options("disk@base", 10), "-r") as reader:
+        gateway.stop()
+        gateway.start()
+        assert "failed" not in reader.run("read -P 0x11 0 4k")
+        gateway.stop()
+        replace_with_empty_cluster(cluster)
+        # The same steps give the same volume identifier and sequence.
+        cluster.create_volume("disk", "1M")
+        create_snapshot(cluster, 0x22)
+        gateway.start()
+        output = reader.run("read -P 0x11 0 4k")
+        run_tool("qemu-io", "-r", "-f", "raw", "-c", "read -P 0x22 0 4k",
+                 gateway.get_uri("disk@base"))
+    with check_known_bug():
+        assert "read failed" in output
+
+
+@known_bug("a broken session or an unanswered detach keeps the lost cluster's volume open")
+@pytest.mark.parametrize("export_name, stopped_servers", [
+    ("disk+vm", []), ("disk", ["server-1", "server-2"])], ids=["tagged", "stopped_servers"])
+def test_gateway_serves_the_new_cluster_after_its_guest_is_killed(
+        cluster, export_name, stopped_servers):
+    with Gateway(cluster) as gateway:
+        with start_qemu(gateway, export_name=export_name) as killed_guest:
+            assert killed_guest.write(0x11)
+            replace_with_empty_cluster(cluster)
+            cluster.create_volume("other", "1M")
+            for name in stopped_servers:
+                cluster.kill(name)
+        write = functools.partial(try_write, gateway.get_uri("other"), 0x22)
+        try:
+            with check_known_bug():
+                wait_until(write, "the gateway serves the new cluster", timeout_seconds=15)
+        finally:
+            gateway.stop()
+            gateway.start()
+            assert write()
