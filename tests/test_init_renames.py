@@ -10,6 +10,8 @@ from test_deployment import read_tree
 TOPOLOGY = (REPOSITORY / "packaging/topology.toml").read_text()
 SERVER = '[[server]]\nhost = "extra"\nzone = "a"\nrack = "a1"\n'
 GATEWAY = '[[gateway]]\nhost = "extra"\n'
+FIXED, SSD, HDD = (SERVER + f'data_directory = "{path}"\n'
+                   for path in ("/srv/disk", "/ssd/{name}", "/hdd/{number}"))
 
 
 def run_init(directory, topology, check=True):
@@ -55,3 +57,13 @@ def test_init_accepts_a_change_of_only_the_last_entry_of_a_host(scratch_director
     run_init(scratch_directory, TOPOLOGY + first + second)
     run_init(scratch_directory, TOPOLOGY + first + "loops = 4\n" + second)
     run_init(scratch_directory, TOPOLOGY + first)
+
+
+@pytest.mark.parametrize("before, after, name", [
+    (FIXED + SERVER, SERVER, "extra-2"), (SERVER, FIXED + SERVER, "extra-1"),
+    (SSD + HDD, HDD, "extra-2"), (HDD, SSD + HDD, "extra-1")],
+    ids=["deleted", "inserted", "deleted_pattern", "inserted_pattern"])
+def test_init_refuses_a_rename_that_changes_the_directory(scratch_directory, before, after, name):
+    run_init(scratch_directory, TOPOLOGY + before)
+    assert f'set name = "{name}"' in get_refusal(scratch_directory, TOPOLOGY + after)
+    run_init(scratch_directory, TOPOLOGY + before + SERVER + HDD)

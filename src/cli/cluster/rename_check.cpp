@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "config/config_table.h"
 
 namespace buddy {
@@ -20,6 +22,7 @@ struct PreviousProcess {
 struct ProcessGroup {
   std::map<std::string, PreviousProcess> previous_processes;
   std::set<std::string> current_names;
+  std::set<std::string> current_directories;
 };
 
 Result<PreviousProcess> load_previous_process(const fs::path& path, const std::string& role_name) {
@@ -41,7 +44,19 @@ std::string find_previous_name(const ProcessSpecification& process, const Proces
                              : previous.data_directory == process.data_directory;
     if (is_same && name != process.name) return name;
   }
-  // The default data directory follows the name, and default ports also shift with `loops`. So the
+  const auto own_previous = group.previous_processes.find(process.name);
+  if (own_previous == group.previous_processes.end() ||
+      own_previous->second.data_directory != process.data_directory) {
+    // With its previous name, the entry would yield a directory that no process uses now.
+    for (const auto& [name, previous] : group.previous_processes) {
+      std::string directory =
+          boost::replace_all_copy(process.data_directory_pattern, "{name}", name);
+      boost::replace_all(directory, "{number}", name.substr(name.rfind('-') + 1));
+      if (directory == previous.data_directory && !group.current_directories.contains(directory))
+        return name;
+    }
+  }
+  // Entries can share a directory's pattern, and default ports also shift with `loops`. So the
   // remaining evidence is a name that the host no longer has.
   std::string previous_name = process.name;
   for (const auto& [name, previous] : group.previous_processes) {
@@ -67,8 +82,10 @@ Result<> check_no_process_renamed(const Topology& topology,
   const auto get_group = [&](const ProcessSpecification& process) -> ProcessGroup& {
     return groups[{process.host, get_role_name(process.role)}];
   };
-  for (const ProcessSpecification& process : topology.processes)
+  for (const ProcessSpecification& process : topology.processes) {
     get_group(process).current_names.insert(process.name);
+    get_group(process).current_directories.insert(process.data_directory);
+  }
   for (const ProcessSpecification& process : topology.processes) {
     if (!process.has_default_name) continue;
     const std::string previous_name = find_previous_name(process, get_group(process));

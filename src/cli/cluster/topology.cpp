@@ -205,6 +205,8 @@ class TopologyReader {
     if (!names_.insert(process.name).second) {
       entry.reject("name", fmt::format("two processes are named '{}'", process.name));
     }
+    process.data_directory_pattern =
+        boost::replace_all_copy(process.data_directory, "{host}", process.host);
     for (std::string* text :
          {&process.data_directory, &process.metrics_host, &process.dashboard_host}) {
       boost::replace_all(*text, "{name}", process.name);

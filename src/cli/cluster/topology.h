@@ -32,6 +32,8 @@ struct ProcessSpecification {
   uint32_t loop_count = 1;
   // A relative path starts from the directory of the generated configuration file.
   std::string data_directory = "/var/lib/buddy/{name}";
+  // data_directory before {name} and {number} were replaced.
+  std::string data_directory_pattern;
   bool has_metrics_port = true;
   std::string metrics_host;  // Empty selects the interfaces on which `host` is reached.
   std::string dashboard_host = "127.0.0.1";
