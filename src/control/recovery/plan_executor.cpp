@@ -94,6 +94,7 @@ void PlanExecutor::update_hints(const Volume& volume, MonotonicTime now) {
   if (has_renewed_pair(volume, task) && task.renewal_proposer == volume.buddy &&
       std::ranges::count(task.demoted_disks, volume.buddy) == 0) {
     task.demoted_disks.push_back(volume.buddy);
+    if (rebalancer_.find_move(volume.id)) rebalancer_.postpone_volume(volume.id, now);
   }
   if (task.join_failures.update_exclusions(volume, inputs_.disks, now)) {
     // The next target inherits neither the back-off nor the outstanding directive.

@@ -598,6 +598,18 @@ TEST_F(PlannerTest, RebalancingMoveEndsIfAFailoverTakesItsTarget) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
 }
 
+TEST_F(PlannerTest, RebalancingMoveIsPostponedIfAFailoverRevertsItsSwap) {
+  state.disks[kA].reserved_bytes = 50 * kTiB;
+  run_for(31s);
+  commit_directive(kB, kA, 100);
+  expect_fill(kB, kC, {0, 100}, FillPriority::kRebalance);
+  reconfigure(volume_, kA, kB, 200);
+  run_for();
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
+  EXPECT_FALSE(world.run_until([&] { return !is_at_rest(); }, 14min));
+  EXPECT_TRUE(world.run_until([&] { return !fills.empty(); }, 2min));
+}
+
 TEST_F(PlannerTest, NearlyFullDiskMovesACopyForASmallerDifference) {
   const auto set_reserved_percent = [&](uint64_t percent) {
     for (const DiskId id : all_disks) {

@@ -54,6 +54,7 @@ void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
       context_.send_directive(*id, volume->buddy, volume->primary);
     }
   }
+  std::erase_if(postponement_end_times_, [now](const auto& entry) { return now >= entry.second; });
   make_rebuild_space(now);
   // Each move ends with a replay of its own.
   const bool is_recovery_active = disks_.is_mass_outage() || urgent_fill_count > moves_.size();
@@ -86,6 +87,11 @@ void Rebalancer::end_all_moves() {
   pending_changes_.clear();
 }
 
+void Rebalancer::postpone_volume(VolumeId volume, MonotonicTime now) {
+  postponement_end_times_[volume] =
+      now + std::chrono::seconds(context_.get_state().settings.server_wait_seconds());
+}
+
 void Rebalancer::start_move(const Volume& volume, Move move) {
   add_pending_change(moves_[volume.id] = {move, volume.get_reserved_bytes()}, 1);
   on_move_started_(volume.id);
@@ -103,7 +109,8 @@ bool Rebalancer::is_movable(const Volume& volume) const {
     return volume.is_complete(disk) && disks_.get_availability(disk).accepts_copies;
   };
   return volume.has_started() && volume.copies.size() == 2 && is_stable(volume.primary) &&
-         is_stable(volume.buddy) && !moves_.contains(volume.id);
+         is_stable(volume.buddy) && !moves_.contains(volume.id) &&
+         !postponement_end_times_.contains(volume.id);
 }
 
 bool Rebalancer::can_receive(DiskId disk) const {

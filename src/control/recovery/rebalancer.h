@@ -33,6 +33,8 @@ class Rebalancer {
   std::optional<Move> find_move(VolumeId volume) const;
   void end_move(VolumeId volume);
   void end_all_moves();
+  // Starts no further move or swap of `volume` for server_wait_seconds.
+  void postpone_volume(VolumeId volume, MonotonicTime now);
 
  private:
   struct ActiveMove {
@@ -77,6 +79,7 @@ class Rebalancer {
   const AvailabilityTracker& disks_;
   std::function<void(VolumeId)> on_move_started_;
   std::map<VolumeId, ActiveMove> moves_;
+  std::map<VolumeId, MonotonicTime> postponement_end_times_;
   std::map<DiskId, PendingChange> pending_changes_;
   ReturnQueue swaps_{std::bind_front(&RecoveryContext::are_disks_idle, &context_)};
   MonotonicTime next_update_time_;

@@ -407,6 +407,8 @@ class VolumePlanner {
     if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
     // A failover has replaced the member that was to stay with a disk of the target's server.
     if (!can_pair(survivor, target)) return {};
+    // The client may not reach the survivor, so each further swap of the roles would be reverted.
+    if (!is_drain && is_demoted(survivor)) return {};
     if (!is_reserved(target)) {
       const bool can_start = is_drain || (get_disk(target).accepts_copies && has_space(target));
       return can_start ? plan_step(PlanStep::kReserve, survivor, target, priority) : VolumePlan{};
