@@ -1,6 +1,7 @@
 """A volume's table of NBD sessions is bounded, and evicts the oldest."""
 
 import subprocess
+import time
 
 from gateways import Gateway
 from harness import KIB
@@ -35,3 +36,17 @@ def test_fenced_tag_never_writes_through_a_second_gateway_after_many_writers(cre
         assert b"buddy volume forget-clients disk" in refusal.stderr
         cluster.run("volume", "forget-clients", "disk")
         assert try_write(second.get_uri("disk+vm"), 0x33)
+
+
+def test_guest_that_is_fenced_after_forget_clients_cannot_write(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk", "1M")
+    with (Gateway(cluster, name="first") as first, Gateway(cluster) as second,
+          start_single_process_proxy(first, second) as proxy, start_qemu(proxy) as guest):
+        assert guest.write(0x11)
+        time.sleep(3)  # The primary has stopped waiting for the clients of an earlier epoch.
+        first.kill()
+        cluster.run("volume", "forget-clients", "disk")
+        assert try_write(second.get_uri("disk+replacement"), 0x22)
+        assert not guest.write(0x33)
+    assert cluster.read_volume("disk+check", 1) == b"\x22"

@@ -46,7 +46,7 @@ def test_forgetting_an_anonymous_last_writer_admits_every_later_one(cluster):
         gateway.stop()
         gateway.find_session_file().unlink()
         gateway.start()
-        cluster.run("volume", "forget-clients", "disk")
+        cluster.run("volume", "forget-clients", "disk", "--force")
         for pattern in (0x22, 0x33, 0x44):
             assert try_write(gateway.get_uri("disk"), pattern)
 

@@ -127,6 +127,8 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
               .argument = static_cast<uint64_t>(command.timeout.count())};
     case AttachmentCommand::Kind::kForgetClients:
       return {.operation = Operation::kForgetClients};
+    case AttachmentCommand::Kind::kForgetClientsByForce:
+      return {.operation = Operation::kForgetClients, .flags = kForceFlag};
     case AttachmentCommand::Kind::kRevokeHandover:
       return {.operation = Operation::kAllowHandover};
     case AttachmentCommand::Kind::kRequestReconnect:

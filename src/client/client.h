@@ -84,6 +84,8 @@ struct AttachmentCommand {
     kReserveForForcedDeletion,
     // The NBD clients that can no longer write count as new again, except in their gateways' files.
     kForgetClients,
+    // The same, also for anonymous clients that could still write but are disconnected.
+    kForgetClientsByForce,
   };
 
   Kind kind = Kind::kInspect;

@@ -418,7 +418,7 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
       last_claimant_ = request.client;
       return decide_claim_request(request);
     case Operation::kForgetClients:
-      return forget_clients();
+      return forget_clients(has_flag(request.header, kForceFlag));
     case Operation::kRecordClient:
       return decide_client_record(request);
     case Operation::kRequestReconnect:
@@ -482,12 +482,12 @@ AttachFence::Decision AttachFence::decide_client_record(const PendingRequest& re
   return replace_client_records(table.encode_records());
 }
 
-AttachFence::Decision AttachFence::forget_clients() {
+AttachFence::Decision AttachFence::forget_clients(bool is_forced) {
   if (newest_.last_owner == 0) return make_first_owner();
   ClientTable table(newest_.client_records);
   table.remove_fenced_records(newest_.owner);
   ForgottenSessions sessions{table.list_anonymous_records(), list_clients()};
-  if (!sessions.records.empty() && !may_any_be_connected(sessions.absent_clients)) {
+  if (is_forced && !sessions.records.empty() && !may_any_be_connected(sessions.absent_clients)) {
     if (may_omit_clients()) return ReplyStatus::kWaitingForWriter;
     forgotten_sessions_ = std::move(sessions);
   }

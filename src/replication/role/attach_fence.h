@@ -120,9 +120,9 @@ class AttachFence {
     std::optional<SentNotice> sent_notice;                // Replaces reconnect_arrival_time.
   };
 
-  // Anonymous sessions that could still write at a kForgetClients, when no client was connected.
-  // A gateway may only have been cut off, so each record stays until an attach fences it, and for
-  // good if one of the clients returns first.
+  // Anonymous sessions that could still write at a forced kForgetClients, when no client was
+  // connected. A gateway may only have been cut off, so each record stays until an attach fences
+  // it, and for good if one of the clients returns first.
   struct ForgottenSessions {
     std::vector<ClientRecord> records;
     std::vector<ClientId> absent_clients;
@@ -161,7 +161,7 @@ class AttachFence {
   Decision decide_reservation(const PendingRequest& request, uint64_t number);
   Decision decide_claim_request(const PendingRequest& request) const;
   Decision decide_client_record(const PendingRequest& request) const;
-  Decision forget_clients();
+  Decision forget_clients(bool is_forced);
   // Removes from forgotten_sessions_ what `request` shows to be alive.
   void retain_live_sessions(const PendingRequest& request);
   Attachment make_first_owner() const;

@@ -139,7 +139,8 @@ class ForgottenSessionTest : public AttachFenceTest {
 
   void forget_clients(ClientPresence holder_presence) {
     presence = holder_presence;
-    ASSERT_EQ(submit_change(ClientId{9}, Operation::kForgetClients, 0), ReplyStatus::kOk);
+    ASSERT_EQ(submit_change(ClientId{9}, Operation::kForgetClients, 0, kForceFlag),
+              ReplyStatus::kOk);
     EXPECT_NE(copy.attachment.client_records, "");
     presence = ClientPresence::kAbsent;
   }
