@@ -53,7 +53,7 @@ if(BUDDY_BUILD_TESTS)
 endif()
 
 include(cmake/components.cmake)
-foreach(component common runtime health rpc storage replication server control etcd client frontend config
+foreach(component common attachment runtime health rpc storage replication server control etcd client frontend config
                   admin bench daemon libbuddy command_line cli)
   add_subdirectory(src/${component})
 endforeach()

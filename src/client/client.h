@@ -10,11 +10,11 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "attachment/attachment_table.h"
 #include "common/buffer.h"
 #include "common/identifiers.h"
 #include "common/metrics.h"
 #include "common/result.h"
-#include "rpc/client_record.h"
 #include "rpc/credentials.h"
 #include "runtime/runtime.h"
 
@@ -51,72 +51,20 @@ using BufferList = boost::container::small_vector<Buffer, 1>;
 
 struct VolumeInfo {
   VolumeId id{};
+  // Other clusters use the same volume identifiers.
+  uint64_t cluster_id = 0;
   uint64_t size_bytes = 0;
   // From AttachedVolume::get_info: the volume has been fenced, deleted or detached, so all requests
   // fail.
   bool is_closed = false;
-  // From OpenVolume::get_info: the number of the client that attached last, as of the latest reply.
-  uint64_t owner = 0;
-  // From OpenVolume::get_info. 0 is unlimited.
+  // 0 is unlimited.
   uint64_t max_operations_per_second = 0;
   uint64_t max_bytes_per_second = 0;
 };
 
-// A request about a volume's attachment, by a client that is not attached.
-struct AttachmentCommand {
-  enum class Kind {
-    kInspect,
-    // A client that attaches or requests a claim within `timeout` is a standby: it may read beside
-    // the holder, which the first standby to write fences.
-    kAllowHandover,
-    // Ends the permit. Its standbys can then write only once the holder has left.
-    kRevokeHandover,
-    // Runs the reconnect handlers of the attached clients.
-    kRequestReconnect,
-    // Keeps all clients out until the controller has carried out or cancelled a deletion or a
-    // rollback. Fails with kAttachedElsewhere if the volume has a client.
-    kReserve,
-    // The same, but a reader that may reconnect counts too.
-    kReserveForRollback,
-    // The same, but only a connected client counts.
-    kReserveByForce,
-    // The same, but no client counts.
-    kReserveForForcedDeletion,
-    // The NBD clients that can no longer write count as new again, except in their gateways' files.
-    kForgetClients,
-    // The same, also for anonymous clients that could still write but are disconnected.
-    kForgetClientsByForce,
-  };
-
-  Kind kind = Kind::kInspect;
-  std::chrono::seconds timeout{};
-};
-
-// Clients are given by their descriptions.
-struct AttachmentStatus {
-  std::optional<std::string> holder;
-  bool is_holder_connected = false;
-  bool is_holder_unconfirmed = false;  // See AttachmentReport.
-  bool may_have_moved_owner = false;   // Likewise.
-  std::vector<std::string> standbys;
-  // The other clients that have the volume open.
-  std::vector<std::string> readers;
-  // The primary is new, and may not have heard from every standby and reader yet.
-  bool may_omit_clients = false;
-  // What remains of the timeout of kAllowHandover, until a standby has written.
-  std::chrono::seconds handover_timeout{};
-  // kReserveByForce would fail.
-  bool has_active_client = false;
-  // kReserveForRollback would fail.
-  bool has_possible_reader = false;
+struct VolumeReservation {
   VolumeId volume{};
-  // Increases with each attach, detach and rollback.
-  uint64_t generation = 0;
-  // The number of the reservation in force, or 0.
-  uint64_t reservation = 0;
-  // Only from a reservation, which has no descriptions: the ClientKeySet of the NBD clients that
-  // may still reconnect.
-  std::string client_keys;
+  uint64_t number = 0;
 };
 
 struct BlockStatus {
@@ -164,52 +112,29 @@ class AttachedVolume {
   virtual void detach(Callback<void> callback) = 0;
 };
 
-struct ClaimOptions {
-  // Take the volume from another live Client.
-  bool is_forced = false;
-  // Another user of this OpenVolume is writing, and counts as a live client.
-  bool has_other_writer = false;
-  // The rest is only for request_claim. See kLastWriterFlag.
-  bool may_be_last_writer = false;
-  ClaimRequest request;
-};
-
-struct ClaimGrant {
-  WriteClaim claim;
-  // The request's shared claim could attach now, unless another client is live.
-  bool is_shared_claim_valid = false;
-  // Those that have the request's key.
-  std::vector<ClientRecord> records;
-};
-
-// A volume that several users share, such as the connections of a gateway. It reads the current
-// data whoever is attached, and writes only between attach and detach. Neither a detach nor fencing
-// closes it, and a detach does not wait for reads.
-class OpenVolume : public AttachedVolume {
+// A volume that several users share, such as the connections of a gateway. Opening it changes
+// nothing. It must not outlive its Client.
+class OpenVolume {
  public:
-  // Takes nothing from any client. The claim is not granted while another live client is attached,
-  // unless a handover is allowed.
-  virtual void request_claim(const ClaimOptions& options, Callback<ClaimGrant> callback) = 0;
-  // Durably stores, changes or removes `record`, as its state says. It takes effect after the
-  // earlier calls of this method and of request_claim, and before later attaches and claims.
-  virtual void record_client(const ClientRecord& record, Callback<void> callback) = 0;
-  // Fails with kFenced if another client has written since `claim` was granted, and with
-  // kAttachedElsewhere while another live client is attached. A claim may be used again, also in
-  // another process, which fences its previous user.
-  virtual void attach(const WriteClaim& claim, const ClaimOptions& options,
-                      Callback<void> callback) = 0;
-  // The unfinished writes fail with kUnavailable instead of sending another part or a retry.
-  virtual void abandon_writes() = 0;
-  // An open volume prevents a rollback, unless its latest request was this one with `is_idle`. For
-  // `has_no_writer`, see kNoWriterFlag.
-  virtual void inspect_attachment(bool is_idle, bool has_no_writer,
-                                  Callback<AttachmentStatus> callback) = 0;
-  // Sets kMovedOwnerFlag on all later requests, or clears it if `owner` is 0, and sends one.
-  // That repeats the latest request's `is_idle` and `has_no_writer`. For `is_standby`, see
-  // kMovedStandbyFlag.
-  virtual void announce_moved_owner(uint64_t owner, bool is_standby,
-                                    Callback<AttachmentStatus> callback) = 0;
-  // See kRequestReconnect. The handler must not destroy the volume.
+  template <typename Value>
+  using Callback = std::function<void(Result<Value>)>;
+
+  virtual ~OpenVolume() = default;
+
+  // is_closed means that the volume has been deleted.
+  virtual VolumeInfo get_info() const = 0;
+  // Changes take effect in the order of the calls, and wait for no read or write. A refusal fails
+  // with its code and message. A change that fails with a retryable error may still take effect.
+  virtual void change_attachments(proto::AttachmentChange change,
+                                  Callback<proto::AttachmentResult> callback) = 0;
+  // Reads and writes with `access`, from the result of a change. Requests are ordered and limited
+  // together with those of the volume's other views. A write of a client that may only read fails
+  // with kAttachedElsewhere. After kFenced, only this view is closed.
+  //
+  // A view keeps the volume open. Its detach() waits for its requests and changes no attachment,
+  // and after its destruction none of its requests is sent or repeated.
+  virtual std::shared_ptr<AttachedVolume> create_view(VolumeAccess access) = 0;
+  // Runs after `volume resize --reconnect`. The handler must not destroy the volume.
   virtual void set_reconnect_handler(std::function<void()> handler) = 0;
 };
 
@@ -220,18 +145,22 @@ class Client {
 
   virtual ~Client() = default;
 
-  // Fails with kNotFound, or with kAttachedElsewhere while another live client is attached. With
-  // `is_forced` it fences that client, whose requests then fail with kFenced. One Client has at
-  // most one AttachedVolume per name, not counting those that are closed or detaching.
+  // `name` is an attachment's endpoint, or a volume that this client attaches for its own lifetime.
+  // That fails with kAttachedElsewhere while the volume has a writer. With `is_forced` it fences the
+  // writer, whose requests then fail with kFenced. One Client has at most one AttachedVolume per
+  // name, not counting those that are closed or detaching.
   virtual void attach_volume(const std::string& name, bool is_forced,
                              Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
   // Resolves `name` at the controller, and returns the same object if that volume is open already.
-  // Fails with kAttachedElsewhere if attach_volume has returned it.
   virtual void open_volume(const std::string& name,
                            Callback<std::shared_ptr<OpenVolume>> callback) = 0;
-  // Fails with kAttachedElsewhere if this client has the volume attached.
-  virtual void control_attachment(const std::string& name, const AttachmentCommand& command,
-                                  Callback<AttachmentStatus> callback) = 0;
+  // Reserves the volume for a deletion or a rollback, which keeps all clients out until the
+  // controller has carried that out or cancelled it. Without `is_forced`, fails with
+  // kAttachedElsewhere if the volume has an attachment that is not fenced.
+  virtual void reserve_volume(const std::string& name, bool is_forced,
+                              Callback<VolumeReservation> callback) = 0;
+  // Runs the reconnect handlers of the clients that have the volume open.
+  virtual void request_reconnect(const std::string& name, Callback<void> callback) = 0;
   virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;
   virtual void list_volumes(Callback<std::vector<std::string>> callback) = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;

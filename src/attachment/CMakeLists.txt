@@ -1,0 +1,2 @@
+add_component(attachment buddy_common protobuf::libprotobuf)
+add_protobuf_sources(buddy_attachment)

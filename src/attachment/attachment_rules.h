@@ -1,0 +1,77 @@
+#pragma once
+
+// Decides who may use a volume. Only the primary calls these functions, with the table at the end
+// of its log, and it answers only once the table that the answer rests on is committed.
+// models/ownership.pml checks the same rules, and docs/attachments.md numbers them.
+//
+// A client may write only if no other client, except its migration's source, has written since it
+// opened the volume.
+
+#include <functional>
+
+#include "attachment/attachment_table.h"
+#include "common/identifiers.h"
+
+namespace buddy {
+
+enum class Liveness { kAlive, kUnknown, kAbsent };
+
+// Is called only for the client of a LIBRARY attachment. No safety depends on the answer.
+using LivenessProbe = std::function<Liveness(ClientId)>;
+
+struct ChangeContext {
+  ClientId client{};  // The sender.
+  LivenessProbe probe_client;
+  // Tokens are secrets, so this must be unpredictable.
+  std::function<uint64_t()> generate_random;
+};
+
+struct ChangeDecision {
+  enum class Action {
+    // Nothing changes. Send `result`, which may be a refusal.
+    kReply,
+    // Commit `table`, and then send `result`.
+    kCommit,
+    // Send `result`. The client repeats the change with the version of result.table().
+    kRepeatWithVersion,
+    // The client repeats the change later, because a library client may or may not be alive.
+    kWaitForLiveness,
+  };
+
+  Action action = Action::kReply;
+  proto::AttachmentTable table;
+  proto::AttachmentResult result;
+};
+
+// `change` is a client's input.
+ChangeDecision decide_change(const proto::AttachmentTable& table,
+                             const proto::AttachmentChange& change, const ChangeContext& context);
+
+enum class AccessDecision {
+  kAllowed,
+  // Append the table of admit_first_write, and then the write.
+  kNeedsPromotion,
+  // The write fails, and the client may continue to read.
+  kReadOnly,
+  // Every request with this access fails, now and later.
+  kFenced,
+};
+
+// A write is checked when it enters the log, and a read both before and after it runs.
+AccessDecision check_read(const proto::AttachmentTable& table, VolumeAccess access);
+AccessDecision check_write(const proto::AttachmentTable& table, VolumeAccess access);
+
+// Requires kNeedsPromotion. With the result, the write is kAllowed.
+proto::AttachmentTable admit_first_write(proto::AttachmentTable table, VolumeAccess access);
+
+// For a permit whose handover_timeout_seconds have passed.
+proto::AttachmentTable expire_handover(proto::AttachmentTable table);
+
+// Whether a deletion or a rollback may proceed without force. Fails with kAttachedElsewhere, or
+// with kUnavailable while a library client may or may not be alive.
+Result<> check_unattached(const proto::AttachmentTable& table, const LivenessProbe& probe_client);
+
+// For the entry that begins a rollback. It detaches all, and fences the readers without attachments.
+proto::AttachmentTable begin_rollback(proto::AttachmentTable table);
+
+}  // namespace buddy
