@@ -57,9 +57,12 @@ enum class AccessDecision {
   kFenced,
 };
 
-// A write is checked when it enters the log, and a read both before and after it runs.
-AccessDecision check_read(const proto::AttachmentTable& table, VolumeAccess access);
-AccessDecision check_write(const proto::AttachmentTable& table, VolumeAccess access);
+// A write is checked when it enters the log, and a read both before and after it runs. `client` is
+// the sender: a volume that has lost entries through a false vouch reuses their generations.
+AccessDecision check_read(const proto::AttachmentTable& table, ClientId client,
+                          VolumeAccess access);
+AccessDecision check_write(const proto::AttachmentTable& table, ClientId client,
+                           VolumeAccess access);
 
 // Requires kNeedsPromotion. With the result, the write is kAllowed.
 proto::AttachmentTable admit_first_write(proto::AttachmentTable table, VolumeAccess access);
@@ -68,10 +71,12 @@ proto::AttachmentTable admit_first_write(proto::AttachmentTable table, VolumeAcc
 proto::AttachmentTable expire_handover(proto::AttachmentTable table);
 
 // Whether a deletion or a rollback may proceed without force. Fails with kAttachedElsewhere, or
-// with kUnavailable while a library client may or may not be alive.
+// with kUnavailable while a library client may or may not be alive. The message starts with "is
+// attached as", so the caller puts the volume before it.
 Result<> check_unattached(const proto::AttachmentTable& table, const LivenessProbe& probe_client);
 
-// For the entry that begins a rollback. It detaches all, and fences the readers without attachments.
+// For the entry that begins a rollback. It detaches all, and fences the readers without
+// attachments.
 proto::AttachmentTable begin_rollback(proto::AttachmentTable table);
 
 }  // namespace buddy

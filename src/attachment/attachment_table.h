@@ -31,11 +31,20 @@ VolumeAccess get_volume_access(const proto::AttachmentResult& result);
 
 bool is_same_process(const proto::ProcessIdentity& left, const proto::ProcessIdentity& right);
 
+// Whether its client opens the bare name.
+bool is_bare(const proto::Attachment& attachment);
+// Whether it keeps new clients from writing: a writer, a successor or a shared writer.
+bool is_owner(const proto::Attachment& attachment);
+
 // These return null if there is none.
+const proto::Attachment* find_by_name(const proto::AttachmentTable& table, std::string_view name);
 const proto::Attachment* find_by_generation(const proto::AttachmentTable& table,
                                             uint64_t generation);
 const proto::Attachment* find_by_role(const proto::AttachmentTable& table,
                                       proto::Attachment::Role role);
+
+// For a name that a user chooses.
+Result<> validate_attachment_name(std::string_view name);
 
 // Whether the table's invariants hold, or the first that does not.
 Result<> validate_table(const proto::AttachmentTable& table);
@@ -48,7 +57,7 @@ std::optional<proto::AttachmentTable> decode_table(std::string_view encoded);
 // For example "writer" and "shared-writer".
 std::string get_role_name(proto::Attachment::Role role);
 std::string get_kind_name(proto::Attachment::Kind kind);
-// For example `"vm1" (writer at gateway "host-a")`.
+// For example "'vm1' (writer at gateway host-a: qemu-kvm (pid 71))".
 std::string describe_attachment(const proto::Attachment& attachment);
 
 }  // namespace buddy

@@ -1,0 +1,185 @@
+#include "attachment/former_attachment.h"
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/check.h"
+#include "common/checksum.h"
+
+namespace buddy {
+namespace {
+
+using Entry = proto::Attachment;
+
+// The upper two bits of a key, and of an evicted key's upper half.
+enum class KeyKind : uint64_t { kProcess = 1, kTag, kAnonymous };
+constexpr int kKeyKindShift = 62;
+
+enum class RecordState : uint16_t { kSeparator = 0, kOpen = 1, kRevoked = 3 };
+
+// One NBD session in store format 4. The upper halves of evicted sessions' keys follow a separator.
+struct StoredRecord {
+  // The session writes under the number `owner`, unless another has reached owner_limit.
+  uint64_t owner = 0;
+  uint64_t owner_limit = 0;
+  // The volume's at the open, if it had no holder.
+  uint64_t generation = 0;
+  // The end of the log at the open, or UINT64_MAX if the holder's writes do not void the session.
+  uint64_t sequence = 0;
+  uint64_t key = 0;
+  RecordState state{};
+  uint16_t has_written = 0;
+  uint32_t is_read_only = 0;
+  uint32_t boot_hash = 0;
+  uint32_t network_namespace = 0;
+  uint64_t observation_ticks = 0;
+  uint32_t is_remote = 0;
+  uint32_t pid = 0;
+  uint32_t pid_namespace = 0;
+  uint32_t pidfd_inode = 0;
+  uint64_t start_ticks = 0;
+};
+static_assert(sizeof(StoredRecord) == 88);
+
+// A client with several sessions has the first of theirs.
+enum class Standing { kLastWriter, kFenced, kDestination, kUnwritten, kStale, kReadOnly };
+
+struct FormerClient {
+  StoredRecord record;
+  Standing standing{};
+  size_t session_count = 0;  // Without the read-only ones.
+};
+
+Entry::Kind get_kind(const StoredRecord& record) {
+  const auto kind = static_cast<KeyKind>(record.key >> kKeyKindShift);
+  if (kind == KeyKind::kTag) return Entry::TOKEN;
+  return kind == KeyKind::kProcess && record.pid != 0 ? Entry::PROCESS : Entry::UNIDENTIFIED;
+}
+
+Standing get_standing(const StoredRecord& record, const FormerAttachment& former) {
+  if (record.is_read_only != 0) return Standing::kReadOnly;
+  if (record.state == RecordState::kRevoked) return Standing::kFenced;
+  if (record.owner == former.owner) return Standing::kLastWriter;
+  if (former.owner >= record.owner_limit) {
+    return record.has_written != 0 ? Standing::kFenced : Standing::kStale;
+  }
+  if (record.sequence == UINT64_MAX) return Standing::kDestination;
+  // Otherwise only the blocks' versions could tell whether the holder has written since the open.
+  return record.generation == former.generation ? Standing::kUnwritten : Standing::kStale;
+}
+
+std::string make_key_token(uint64_t key) {
+  std::string token(kTokenBytes - sizeof(key), '\0');
+  return token.append(reinterpret_cast<const char*>(&key), sizeof(key));
+}
+
+// Leaves the evicted keys in `bytes`. The result is ordered by standing.
+std::vector<FormerClient> decode_clients(ByteSpan& bytes, const FormerAttachment& former) {
+  std::map<std::tuple<Entry::Kind, uint64_t, uint64_t, uint64_t, uint64_t>, FormerClient>
+      by_identity;
+  for (StoredRecord record;
+       consume_struct(bytes, record) && record.state != RecordState::kSeparator;) {
+    const Entry::Kind kind = get_kind(record);
+    const Standing standing = get_standing(record, former);
+    if (standing == Standing::kReadOnly && kind != Entry::PROCESS) continue;
+    FormerClient& client =
+        kind == Entry::PROCESS
+            ? by_identity[{kind, record.boot_hash, record.pid_namespace, record.pid,
+                           record.start_ticks}]
+            : by_identity[{kind, kind == Entry::TOKEN ? record.key : 0, 0, 0, 0}];
+    if (client.record.key == 0 || standing < client.standing) {
+      client.record = record;
+      client.standing = standing;
+    }
+    client.session_count += standing != Standing::kReadOnly ? 1 : 0;
+  }
+  std::vector<FormerClient> clients;
+  for (const auto& [identity, client] : by_identity) clients.push_back(client);
+  std::ranges::stable_sort(clients, {}, &FormerClient::standing);
+  return clients;
+}
+
+bool has_untagged_key(ByteSpan evicted_keys) {
+  for (uint32_t half = 0; consume_struct(evicted_keys, half);) {
+    if (half != 0 && static_cast<KeyKind>(half >> (kKeyKindShift - 32)) != KeyKind::kTag)
+      return true;
+  }
+  return false;
+}
+
+// `table` has the clients of the earlier standings.
+Entry::Role select_role(const FormerClient& client, const proto::AttachmentTable& table,
+                        bool has_holder) {
+  const bool has_writer = find_by_role(table, Entry::WRITER) != nullptr;
+  switch (client.standing) {
+    case Standing::kLastWriter: {
+      // A client that has left must not keep others out, unless its gateway will report its exit.
+      const bool is_expected = has_holder || (get_kind(client.record) == Entry::PROCESS &&
+                                              client.record.state == RecordState::kOpen);
+      // The further writers of a shared export.
+      if (!table.attachments().empty()) return Entry::FENCED;
+      return is_expected ? Entry::WRITER : Entry::CANDIDATE;
+    }
+    case Standing::kFenced:
+      return Entry::FENCED;
+    case Standing::kDestination:
+      if (!has_writer) return Entry::CANDIDATE;
+      return find_by_role(table, Entry::SUCCESSOR) == nullptr ? Entry::SUCCESSOR : Entry::READER;
+    case Standing::kUnwritten:
+      return has_writer ? Entry::READER : Entry::CANDIDATE;
+    default:
+      return Entry::READER;
+  }
+}
+
+void add_client(proto::AttachmentTable& table, const StoredRecord& record, Entry::Role role) {
+  table.set_version(table.version() + 1);
+  Entry& entry = *table.add_attachments();
+  entry.set_kind(get_kind(record));
+  entry.set_role(role);
+  const bool is_tag = entry.kind() == Entry::TOKEN;
+  entry.set_name(
+      fmt::format("{}:{}", is_tag ? "tag" : get_kind_name(entry.kind()), table.version()));
+  if (is_tag) entry.set_token(make_key_token(record.key));
+  if (entry.kind() != Entry::PROCESS) return;
+  proto::ProcessIdentity& process = *entry.mutable_process();
+  process.set_boot_hash(record.boot_hash);
+  process.set_pid_namespace(record.pid_namespace);
+  process.set_pid(record.pid);
+  process.set_start_ticks(record.start_ticks);
+  entry.set_description(fmt::format("pid {}", record.pid));
+}
+
+}  // namespace
+
+proto::AttachmentTable convert_former_attachment(const FormerAttachment& former) {
+  ByteSpan bytes = std::as_bytes(std::span(former.client_records));
+  const std::vector<FormerClient> clients = decode_clients(bytes, former);
+  proto::AttachmentTable table;
+  table.set_is_locked(has_untagged_key(bytes));
+  for (const FormerClient& client : clients) {
+    const Entry::Kind kind = get_kind(client.record);
+    const Entry::Role role = select_role(client, table, to_integer(former.client) % 2 == 1);
+    const bool may_continue =
+        kind == Entry::PROCESS ||
+        (client.session_count == 1 && (role == Entry::WRITER || role == Entry::CANDIDATE ||
+                                       (role == Entry::SUCCESSOR && kind == Entry::TOKEN)));
+    if (may_continue && table.attachments_size() < kMaxAttachmentCount) {
+      add_client(table, client.record, role);
+    } else if (kind != Entry::TOKEN && client.standing != Standing::kReadOnly) {
+      // It would otherwise count as a new client. An unknown tag is always refused.
+      table.set_is_locked(true);
+    }
+  }
+  CHECK(validate_table(table).has_value());
+  return table;
+}
+
+std::string make_former_tag_token(std::string_view tag) {
+  return make_key_token(to_integer(KeyKind::kTag) << kKeyKindShift |
+                        compute_checksum(std::as_bytes(std::span(tag))) >> 2);
+}
+
+}  // namespace buddy
