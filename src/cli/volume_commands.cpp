@@ -1,4 +1,4 @@
-// buddy volume create, list, show, resize, allow-handover, limit, confirm and delete.
+// buddy volume create, list, show, resize, limit, confirm and delete.
 
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -6,6 +6,7 @@
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
+#include "cli/attachment_output.h"
 #include "cli/volume_size.h"
 #include "cli/volume_traffic.h"
 #include "command_line/output.h"
@@ -44,31 +45,6 @@ void print_copies(const proto::VolumeDescription& volume) {
   }
   fmt::print("\n");
   print_table(rows);
-}
-
-// `attachment` is empty if it is unknown.
-void add_attachment_json(const std::optional<AttachmentStatus>& attachment,
-                         nlohmann::ordered_json& volume) {
-  for (const char* key : {"is_attached", "holder", "standbys", "handover_seconds"}) {
-    volume[key] = nullptr;
-  }
-  if (!attachment) return;
-  const std::string holder = describe_holder(*attachment);
-  volume["is_attached"] = !holder.empty();
-  if (!holder.empty()) volume["holder"] = holder;
-  volume["standbys"] = attachment->standbys;
-  volume["handover_seconds"] = attachment->handover_timeout.count();
-}
-
-std::vector<TableRow> format_attachment(const std::optional<AttachmentStatus>& attachment) {
-  if (!attachment) return {{"Attached to:", "unknown"}};
-  const std::string holder = describe_holder(*attachment);
-  std::vector<TableRow> rows = {{"Attached to:", holder.empty() ? "nothing" : holder}};
-  for (const std::string& standby : attachment->standbys) rows.push_back({"Standby:", standby});
-  if (attachment->handover_timeout > 0s) {
-    rows.push_back({"Handover:", "allowed for " + format_duration(attachment->handover_timeout)});
-  }
-  return rows;
 }
 
 void print_volume(const proto::VolumeDescription& volume,
@@ -283,19 +259,20 @@ class ShowCommand : public VolumeCommand {
     const auto reply = call(make_show_request());
     RETURN_IF_ERROR(reply);
     const proto::VolumeDescription& volume = reply->volume();
-    std::optional<AttachmentStatus> attachment;
-    // A rollback holds the attachment itself, under an identifier that names no client.
-    if (volume.state() != proto::VOLUME_UNAVAILABLE && volume.rollback_snapshot().empty()) {
-      if (auto status = get_client().control_attachment(name_, {}, kInspectionTimeout)) {
-        attachment = std::move(*status);
-      }
+    proto::AttachmentChange inspection;
+    inspection.mutable_inspect();
+    Result<proto::AttachmentResult> result = make_error(ErrorCode::kUnavailable, "");
+    if (volume.state() != proto::VOLUME_UNAVAILABLE) {
+      result = get_client().change_attachments(name_, inspection, kInspectionTimeout);
     }
+    const proto::AttachmentTable* table = result ? &result->table() : nullptr;
     if (!is_json()) {
-      print_volume(volume, format_attachment(attachment));
+      print_volume(volume, summarize_attachments(table));
+      if (table != nullptr) print_attachments(*table);
       return {};
     }
     nlohmann::ordered_json json = convert_to_json(volume);
-    add_attachment_json(attachment, json);
+    add_attachments_json(table, json);
     print_json(json);
     return {};
   }
@@ -338,40 +315,6 @@ class ResizeCommand : public VolumeCommand {
   uint64_t size_bytes_ = 0;
   bool is_relative_ = false;
   bool should_reconnect_ = false;
-};
-
-class AllowHandoverCommand : public VolumeCommand {
-  void declare_options(OptionList& options) override {
-    VolumeCommand::declare_options(options);
-    options.add_duration("--timeout", timeout_, "How long the next writer has to open the volume");
-    options.add_flag(
-        "--revoke", is_revoked_,
-        "Withdraw the permit, also from the clients that have opened the volume under it");
-  }
-
-  Result<> execute() override {
-    using Kind = AttachmentCommand::Kind;
-    const auto timeout = std::chrono::ceil<std::chrono::seconds>(timeout_);
-    const auto status = get_client().control_attachment(
-        name_, {is_revoked_ ? Kind::kRevokeHandover : Kind::kAllowHandover, timeout});
-    RETURN_IF_ERROR(status);
-    if (!is_json() && is_revoked_) {
-      fmt::print("No client may take {} from its holder.\n", name_);
-      return {};
-    }
-    if (!is_json()) {
-      fmt::print("One more client may open {} within {}. Its first write takes the volume over.\n",
-                 name_, format_duration(timeout));
-      return {};
-    }
-    nlohmann::ordered_json json = {{"name", name_}};
-    add_attachment_json(*status, json);
-    print_json(json);
-    return {};
-  }
-
-  Duration timeout_ = 10min;
-  bool is_revoked_ = false;
 };
 
 class LimitCommand : public VolumeCommand {
@@ -439,8 +382,6 @@ const CommandRegistration<CreateCommand> kCreate("volume create", "Create thin v
 const CommandRegistration<ListCommand> kList("volume list", "List the volumes");
 const CommandRegistration<ShowCommand> kShow("volume show", "Show a volume's state and copies");
 const CommandRegistration<ResizeCommand> kResize("volume resize", "Grow a volume");
-const CommandRegistration<AllowHandoverCommand> kAllowHandover(
-    "volume allow-handover", "Let one more client open a volume, for a live migration");
 const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
 const CommandRegistration<ConfirmCommand> kConfirm(
     "volume confirm", "Confirm a restored volume, or clear the report of a diverged one");

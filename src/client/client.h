@@ -34,6 +34,8 @@ struct ClientOptions {
   std::string description;
   // Set by a gateway, which then appears in `buddy status`.
   std::string gateway_name;
+  // Where its clients connect, for the URI of `buddy volume attach`.
+  std::string gateway_address;
   // Optional. Gets the time for which each request waited in this client, until its last part left.
   std::function<void(Duration)> on_request_sent;
   // Optional. Returns how long the request that is being submitted has waited for this client's
@@ -146,9 +148,9 @@ class Client {
   virtual ~Client() = default;
 
   // `name` is an attachment's endpoint, or a volume that this client attaches for its own lifetime.
-  // That fails with kAttachedElsewhere while the volume has a writer. With `is_forced` it fences the
-  // writer, whose requests then fail with kFenced. One Client has at most one AttachedVolume per
-  // name, not counting those that are closed or detaching.
+  // That fails with kAttachedElsewhere while the volume has a writer. With `is_forced` it fences
+  // the writer, whose requests then fail with kFenced. One Client has at most one AttachedVolume
+  // per name, not counting those that are closed or detaching.
   virtual void attach_volume(const std::string& name, bool is_forced,
                              Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
   // Resolves `name` at the controller, and returns the same object if that volume is open already.

@@ -43,6 +43,7 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
   if (handlers_.on_leader_silent) silence_timer_->start(kLeaderSilenceTimeout);
   if (options.gateway_name.empty()) return;
   process_report_.mutable_process()->set_name(options.gateway_name);
+  process_report_.mutable_process()->set_address(options.gateway_address);
   process_report_.mutable_process()->set_version(get_product_version());
   report_timer_ = runtime.create_timer([this] { send_process_report(); });
   report_timer_->start(kProcessReportInterval);
@@ -153,6 +154,7 @@ void RouteDirectory::start_session() {
   expired_requests_.clear();
   is_page_requested_ = false;
   is_page_obsolete_ = false;
+  if (report_timer_ != nullptr) report_timer_->start(Duration::zero());
   send_timer_->start(Duration::zero());
 }
 

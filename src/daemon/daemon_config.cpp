@@ -80,6 +80,17 @@ std::string get_machine_name() {
   return names.nodename;
 }
 
+// A Unix socket is preferred, because only its clients can be identified.
+std::string select_gateway_address(const std::vector<std::string>& listen_addresses) {
+  for (const std::string& address : listen_addresses) {
+    if (const auto path = get_unix_path(address)) {
+      return "unix:" + std::filesystem::absolute(*path).string();
+    }
+  }
+  if (listen_addresses.empty()) return "";
+  return select_advertised_address(listen_addresses.front(), join_address(get_machine_name(), 0));
+}
+
 TlsFiles read_tls_files(ConfigTable& table) {
   std::string directory;
   table.require({"tls_directory"});
@@ -281,6 +292,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
     std::string name;
     table.read_name("name", name);
     config.options.client.gateway_name = name.empty() ? get_machine_name() : name;
+    config.options.client.gateway_address = select_gateway_address(config.options.listen_addresses);
   };
   return load_config<GatewayConfig>(path, "gateway", read_keys);
 }

@@ -159,6 +159,10 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
     case proto::AdminRequest::kListWaitingDisks:
       *reply.mutable_waiting_disks() = list_waiting_disks(state_, presence_, leader_->confirmer);
       return {};
+    case proto::AdminRequest::kFindGateway:
+      return processes_.find_gateway(request.find_gateway().name())
+          .map(
+              [&](proto::ProcessStatus gateway) { *reply.mutable_gateway() = std::move(gateway); });
     case proto::AdminRequest::kGetBudget:
       *reply.mutable_budget() = describe_budget();
       return {};

@@ -1,5 +1,6 @@
 #include "control/membership/process_registry.h"
 
+#include "common/name_list.h"
 #include "common/version.h"
 #include "rpc/validation.h"
 
@@ -13,6 +14,8 @@ constexpr Duration kMissingPeerTimeout = 5s;
 // Gateways are not declared anywhere, so one that stays away this long counts as decommissioned.
 constexpr Duration kGatewayRetention = 10min;
 constexpr size_t kMaxGatewayCount = 100'000;
+constexpr size_t kListedGatewayCount = 5;
+constexpr size_t kMaxGatewayAddressBytes = 4096;
 
 const char* get_state_name(const LogMember& member) {
   if (!member.is_reachable) return member.is_waiting ? "waiting" : "down";
@@ -92,6 +95,7 @@ void ProcessRegistry::handle_report(ConnectionId connection, AccessLevel access,
     return;
   }
   if (!validate_name("name", process.name()) || !validate_name("version", process.version()) ||
+      process.address().size() > kMaxGatewayAddressBytes ||
       (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(process.name()))) {
     return;
   }
@@ -101,6 +105,7 @@ void ProcessRegistry::handle_report(ConnectionId connection, AccessLevel access,
   Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
   entry.process.set_role("gateway");
   entry.process.set_name(process.name());
+  entry.process.set_address(process.address());
   entry.process.set_state("up");
   entry.process.set_version(process.version());
 }
@@ -195,6 +200,20 @@ void ProcessRegistry::describe_control_plane(proto::ClusterStatus& status) const
 void ProcessRegistry::describe_processes(proto::ClusterStatus& status) const {
   describe_control_plane(status);
   for (const auto& [name, entry] : gateways_) *status.add_processes() = describe_entry(entry);
+}
+
+Result<proto::ProcessStatus> ProcessRegistry::find_gateway(const std::string& name) const {
+  const auto found =
+      name.empty() && gateways_.size() == 1 ? gateways_.begin() : gateways_.find(name);
+  if (found != gateways_.end()) return describe_entry(found->second);
+  if (gateways_.empty()) return make_error(ErrorCode::kNotFound, "no gateway has connected");
+  std::vector<std::string> names;
+  for (const auto& [known_name, entry] : gateways_) names.push_back(known_name);
+  const std::string known = format_names(names, kListedGatewayCount);
+  if (name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "pass --gateway with one of {}", known);
+  }
+  return make_error(ErrorCode::kNotFound, "gateway '{}' has not connected, unlike {}", name, known);
 }
 
 bool ProcessRegistry::has_library_client() const {

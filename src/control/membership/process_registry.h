@@ -28,6 +28,8 @@ class ProcessRegistry {
   void send_leader_heartbeat();
 
   void describe_processes(proto::ClusterStatus& status) const;
+  // An empty `name` stands for the only gateway.
+  Result<proto::ProcessStatus> find_gateway(const std::string& name) const;
   bool are_processes_known() const { return options_.are_processes_known; }
   bool has_library_client() const;
 

@@ -1,0 +1,269 @@
+// buddy volume attach, detach, allow-handover and unlock.
+
+#include <cctype>
+
+#include <nlohmann/json.hpp>
+
+#include "attachment/endpoint.h"
+#include "cli/admin_command.h"
+#include "cli/attachment_output.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+// A gateway or a leader that has just started needs this long to hear of the other.
+constexpr Duration kGatewayReportTimeout = 2s;
+constexpr Duration kGatewayPollInterval = 50ms;
+
+std::string escape_uri_path(std::string_view path) {
+  std::string escaped;
+  for (const unsigned char byte : path) {
+    const bool is_plain = byte < 0x80 && (std::isalnum(byte) != 0 ||
+                                          std::string_view("/-._~").find(static_cast<char>(byte)) !=
+                                              std::string_view::npos);
+    escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return escaped;
+}
+
+// `address` is a gateway's listen address.
+std::string format_uri(const std::string& address, const std::string& export_name) {
+  const auto path = get_unix_path(address);
+  return path ? fmt::format("nbd+unix:///{}?socket={}", export_name, escape_uri_path(*path))
+              : fmt::format("nbd://{}/{}", address, export_name);
+}
+
+// An empty value, as from an unset shell variable, must not count as an absent option.
+Result<std::string> parse_nonempty(const std::string& text) {
+  if (!text.empty() &&
+      std::ranges::all_of(text, [](char byte) { return byte > ' ' && byte <= '~'; })) {
+    return text;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid name {:?}: expected printable ASCII characters without spaces", text);
+}
+
+class AttachmentCommand : public AdminCommand {
+ protected:
+  void declare_options(OptionList& options) override {
+    options.add("VOLUME", volume_name_, "The volume's name").set_required();
+  }
+
+  static Option& add_name(OptionList& options, std::string name, std::string& target,
+                          std::string description) {
+    return options.add_parsed(std::move(name), target, std::move(description), "NAME",
+                              parse_nonempty, std::identity());
+  }
+
+  // Prints `message`, or with --json the attachments after the change.
+  Result<> change_and_print(const proto::AttachmentChange& change, const std::string& message) {
+    const auto result = get_client().change_attachments(volume_name_, change);
+    RETURN_IF_ERROR(result);
+    if (!is_json()) {
+      fmt::print("{}\n", message);
+      return {};
+    }
+    nlohmann::ordered_json json = {{"name", volume_name_}};
+    add_attachments_json(&result->table(), json);
+    print_json(json);
+    return {};
+  }
+
+  std::string volume_name_;
+};
+
+class AttachCommand : public AttachmentCommand {
+  void declare_options(OptionList& options) override {
+    AttachmentCommand::declare_options(options);
+    add_name(options, "--name", name_, "The attachment's name, such as that of the VM")
+        .set_required();
+    add_name(options, "--gateway", gateway_, "The gateway that serves it, if there are several");
+    add_name(options, "--replace", replaced_name_, "Detach this attachment in the same step");
+    add_name(options, "--migrate-from", source_name_,
+             "Read beside this writer, and replace it at the first write or when it is detached");
+    options.add_flag("--shared", is_shared_, "Write beside the other shared attachments");
+    options.add_flag("--read-only", is_read_only_, "Only read, beside any writer");
+    options.add_flag("--preempt", is_preemptible_,
+                     "The newest connection wins, through any gateway. Two VMs with this export "
+                     "can then overwrite each other");
+  }
+
+  Result<> check_arguments() const override { return validate_attachment_name(name_); }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(volume_name_);
+    const auto volume = call(request);
+    RETURN_IF_ERROR(volume);
+    const Result<proto::ProcessStatus> gateway = find_gateway();
+    RETURN_IF_ERROR(gateway);
+    const auto result = get_client().change_attachments(volume_name_, make_change(gateway->name()));
+    RETURN_IF_ERROR(result);
+    const proto::Attachment& attachment = result->attachment();
+    const std::string export_name =
+        format_endpoint({volume_name_, VolumeId{volume->volume().id()}, attachment.token()});
+    const std::string uri = format_uri(gateway->address(), export_name);
+    if (!is_json()) {
+      fmt::print("{}\n", uri);
+      return {};
+    }
+    print_json({{"uri", uri},
+                {"export", export_name},
+                {"name", attachment.name()},
+                {"gateway", gateway->name()},
+                {"role", get_role_name(attachment.role())}});
+    return {};
+  }
+
+  Result<proto::ProcessStatus> find_gateway() {
+    proto::AdminRequest request;
+    request.mutable_find_gateway()->set_name(gateway_);
+    for (Duration waited{};; waited += kGatewayPollInterval) {
+      const auto reply = call(request);
+      if (reply || reply.error().code != ErrorCode::kNotFound || waited >= kGatewayReportTimeout) {
+        return reply.map([](const proto::AdminReply& found) { return found.gateway(); });
+      }
+      get_client().pause(kGatewayPollInterval);
+    }
+  }
+
+  proto::AttachmentChange make_change(const std::string& gateway) const {
+    proto::AttachmentChange change;
+    proto::AttachmentChange::Attach& attach = *change.mutable_attach();
+    attach.set_name(name_);
+    attach.set_gateway(gateway);
+    attach.set_replaced_name(replaced_name_);
+    attach.set_source_name(source_name_);
+    attach.set_is_shared(is_shared_);
+    attach.set_is_read_only(is_read_only_);
+    attach.set_is_preemptible(is_preemptible_);
+    return change;
+  }
+
+  std::string name_;
+  std::string gateway_;
+  std::string replaced_name_;
+  std::string source_name_;
+  bool is_shared_ = false;
+  bool is_read_only_ = false;
+  bool is_preemptible_ = false;
+};
+
+class DetachCommand : public AttachmentCommand {
+  void declare_options(OptionList& options) override {
+    AttachmentCommand::declare_options(options);
+    add_name(options, "NAME", name_, "The attachment's name, as in `volume show`");
+    add_name(options, "--gateway", gateway_, "Instead of NAME: all attachments at this gateway");
+    options.add_flag("--if-successor", requires_successor_,
+                     "Only if NAME has not become the writer, after a failed migration");
+  }
+
+  Result<> check_arguments() const override {
+    if (name_.empty() == gateway_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "give either an attachment's name or --gateway");
+    }
+    if (requires_successor_ && name_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "--if-successor needs an attachment's name");
+    }
+    return {};
+  }
+
+  Result<> execute() override {
+    proto::AttachmentChange change;
+    if (name_.empty()) {
+      change.mutable_detach_gateway()->set_gateway(gateway_);
+      return change_and_print(
+          change, fmt::format("{} is not attached at gateway {}.", volume_name_, gateway_));
+    }
+    change.mutable_detach()->set_name(name_);
+    change.mutable_detach()->set_requires_successor(requires_successor_);
+    return change_and_print(change, fmt::format("Detached {} from {}.", name_, volume_name_));
+  }
+
+  std::string name_;
+  std::string gateway_;
+  bool requires_successor_ = false;
+};
+
+class AllowHandoverCommand : public AttachmentCommand {
+  void declare_options(OptionList& options) override {
+    AttachmentCommand::declare_options(options);
+    options.add_duration("--timeout", timeout_,
+                         "Withdraw the permit if it is unused for this long");
+    options.add_flag("--revoke", is_revoked_,
+                     "Withdraw an unused permit. `volume detach --if-successor` removes a "
+                     "destination that has used it");
+  }
+
+  Result<> check_arguments() const override {
+    if (!timeout_ || *timeout_ > 0s) return {};
+    return make_error(ErrorCode::kInvalidArgument, "--timeout 0: expected a positive duration");
+  }
+
+  Result<> execute() override {
+    proto::AttachmentChange change;
+    if (is_revoked_) {
+      change.mutable_revoke_handover();
+      return change_and_print(change,
+                              fmt::format("No further destination may open {}.", volume_name_));
+    }
+    const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(timeout_.value_or(0s)).count();
+    change.mutable_allow_handover()->set_timeout_seconds(std::min<int64_t>(seconds, UINT32_MAX));
+    return change_and_print(
+        change, fmt::format("The next destination of a migration may open {}.", volume_name_));
+  }
+
+  std::optional<Duration> timeout_;
+  bool is_revoked_ = false;
+};
+
+class UnlockCommand : public AttachmentCommand {
+  void declare_options(OptionList& options) override {
+    AttachmentCommand::declare_options(options);
+    options.add_flag("--force", is_forced_,
+                     "State that the volume's unidentified and fenced clients have stopped");
+  }
+
+  Result<> check_arguments() const override {
+    if (is_forced_) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stop the unidentified and fenced clients of volume '{}', and pass --force; "
+                      "one that still runs would count as new, and could overwrite newer data",
+                      volume_name_);
+  }
+
+  Result<> execute() override {
+    proto::AttachmentChange change;
+    change.mutable_unlock();
+    return change_and_print(change, fmt::format("Unlocked {}.", volume_name_));
+  }
+
+  bool is_forced_ = false;
+};
+
+class ForgetClientsCommand : public Command {
+  std::vector<std::string>* get_unparsed_arguments() override { return &arguments_; }
+
+  Result<> run(const GlobalOptions& /*global*/) override {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "`volume forget-clients` has been replaced by `buddy volume unlock VOLUME "
+                      "--force`");
+  }
+
+  std::vector<std::string> arguments_;
+};
+
+const CommandRegistration<AttachCommand> kAttach("volume attach",
+                                                 "Give a client its own export, and print the URI");
+const CommandRegistration<DetachCommand> kDetach("volume detach", "Take a volume from a client");
+const CommandRegistration<AllowHandoverCommand> kAllowHandover(
+    "volume allow-handover", "Let a VM that uses the bare name migrate");
+const CommandRegistration<UnlockCommand> kUnlock(
+    "volume unlock", "Let unidentified and fenced clients count as new; stop them first");
+const CommandRegistration<ForgetClientsCommand> kForgetClients("volume forget-clients",
+                                                               "Replaced by `volume unlock`");
+
+}  // namespace
+}  // namespace buddy
