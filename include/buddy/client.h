@@ -40,8 +40,9 @@ enum class ErrorCode {
   kNoSpace,
   // A block fails its checksum on every copy.
   kDamaged,
+  // Another client is the writer, or the attachment is read-only.
   kAttachedElsewhere,
-  // Another client has taken the volume.
+  // The attachment has been replaced, detached or opened again, or the volume rolled back.
   kFenced,
   kOther,
   kAlreadyExists,
@@ -74,9 +75,10 @@ struct Snapshot {
 };
 
 enum class AttachMode {
-  // Fails with kAttachedElsewhere while another live client is attached.
+  // Fails with kAttachedElsewhere while the volume has a writer. The attachment of a program that
+  // has crashed ends within seconds.
   kExclusive,
-  // Fences that client.
+  // Fences every writer.
   kForced,
 };
 
@@ -143,7 +145,10 @@ class Client {
   explicit Client(const std::string& config_path,
                   std::chrono::milliseconds io_timeout = std::chrono::seconds(5));
 
-  // In either mode, fails with kAttachedElsewhere while this Client has the volume attached.
+  // `name` is a volume, which this Client then attaches until it detaches or ends. It may also be
+  // the endpoint of an attachment, VOLUME+VOLUME_ID-TOKEN, which `buddy volume attach --json`
+  // prints as "export". That attachment outlasts the program, has its own role, and ignores `mode`.
+  // In either mode, fails with kAttachedElsewhere while this Client has `name` attached.
   Volume attach_volume(const std::string& name, AttachMode mode = AttachMode::kExclusive);
   // `path` is VOLUME@NAME. The result is read-only, and excludes no other client.
   Volume open_snapshot(const std::string& path);
@@ -151,8 +156,8 @@ class Client {
   uint64_t look_up_size_bytes(const std::string& name);
   std::vector<std::string> list_volumes();
   // Lets one more client attach within `timeout`, for a live migration. It may read beside the
-  // holder, which keeps writing until that client's first write fences it. An attach that the
-  // network delays past `timeout` fails, and does not fence the holder.
+  // writer, which keeps writing until that client's first write fences it. An attach that the
+  // network delays past `timeout` is an ordinary one, so it fails while the writer is alive.
   void allow_handover(const std::string& name,
                       std::chrono::seconds timeout = std::chrono::minutes(10));
 

@@ -6,42 +6,22 @@
 #include "common/quantities.h"
 #include "config/client_config.h"
 #include "rpc/admin_ticket.h"
-#include "rpc/client_key_set.h"
 #include "rpc/client_messages.h"
 
 namespace buddy {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// A gateway detaches shortly after its last client has exited.
+// A gateway removes the attachment of a process shortly after that has exited.
 constexpr Duration kDetachTimeout = 1s;
 constexpr Duration kEpochChangeTimeout = 30s;
 constexpr Duration kDetachPollInterval = 20ms;
 // A primary may not have seen the end of the previous reservation yet, so a request is repeated.
 constexpr Duration kReservationRetryTimeout = 3s;
-// How long a forced deletion waits for the volume's primary.
-constexpr Duration kForcedDeletionTimeout = 5s;
 
 Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
   if (reply.error_code() == 0) return reply;
   return tl::unexpected(Error{static_cast<ErrorCode>(reply.error_code()), reply.error_message()});
-}
-
-Error make_attached_error(const std::string& name, const AttachmentStatus& status,
-                          bool is_rollback) {
-  if (status.has_possible_reader && describe_holder(status).empty()) {
-    return {
-        ErrorCode::kAttachedElsewhere,
-        fmt::format("volume '{}' is attached to an NBD reader that has not sent NBD_CMD_DISC and "
-                    "may reconnect; stop that client, and force the rollback (--force)",
-                    name)};
-  }
-  std::string message =
-      fmt::format("volume '{}' is attached to {}; stop that client", name, describe_holder(status));
-  if (!is_rollback || !status.has_active_client) {
-    message += fmt::format(", or force the {} (--force)", is_rollback ? "rollback" : "deletion");
-  }
-  return {ErrorCode::kAttachedElsewhere, std::move(message)};
 }
 
 // For a failure to reach the primary.
@@ -55,13 +35,6 @@ Error make_unchecked_error(Error error, bool is_rollback) {
 }
 
 }  // namespace
-
-std::string describe_holder(const AttachmentStatus& status) {
-  const std::vector<std::string>& others =
-      status.standbys.empty() ? status.readers : status.standbys;
-  if (!status.holder) return others.empty() ? "" : others.back();
-  return *status.holder + (status.is_holder_connected ? "" : ", which does not answer");
-}
 
 Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem::path& config_path,
                                                           Duration leader_timeout) {
@@ -141,86 +114,44 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
   return replies;
 }
 
-Result<AttachmentStatus> AdminClient::send_attachment_command(const std::string& name,
-                                                              const AttachmentCommand& command,
-                                                              Duration timeout) {
+template <typename Value, typename Start>
+Result<Value> AdminClient::call_primary(Duration timeout, Start start) {
   client_options_.io_timeout = limit_timeout(timeout);
   const std::unique_ptr<Client> client = create_client(*loop_, client_options_);
-  std::optional<Result<AttachmentStatus>> status;
-  client->control_attachment(name, command, [&](Result<AttachmentStatus> result) {
-    status = std::move(result);
+  std::optional<Result<Value>> result;
+  start(*client, [&](Result<Value> finished) {
+    result = std::move(finished);
     loop_->stop();
   });
-  while (!status) pause(kPollInterval);
-  return std::move(*status);
+  while (!result) pause(kPollInterval);
+  return std::move(*result);
 }
 
-Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name,
-                                                         const AttachmentCommand& command,
-                                                         Duration timeout) {
-  if (command.kind != AttachmentCommand::Kind::kInspect)
-    return send_attachment_command(name, command, timeout);
-  const MonotonicTime deadline = loop_->get_time() + 2 * kClientPresenceTimeout;
-  Result<AttachmentStatus> status = send_attachment_command(name, {}, timeout);
-  for (Duration delay = kDetachPollInterval; status && status->is_holder_unconfirmed;
-       delay += kDetachPollInterval) {
-    if (loop_->get_time() >= deadline)
-      return make_error(ErrorCode::kTimeout, "volume '{}': the probe of its holder has no result",
-                        name);
-    pause(delay);
-    status = send_attachment_command(name, {}, timeout);
-  }
-  return status;
+Result<proto::AttachmentResult> AdminClient::change_attachments(
+    const std::string& name, const proto::AttachmentChange& change, Duration timeout) {
+  return call_primary<proto::AttachmentResult>(timeout, [&](Client& client, auto callback) {
+    client.change_attachments(name, change, callback);
+  });
+}
+
+Result<> AdminClient::request_reconnect(const std::string& name) {
+  // The primary waits for the clients both before and after the notice.
+  return call_primary<void>(
+      kDefaultLeaderTimeout + kClientPresenceTimeout,
+      [&](Client& client, auto callback) { client.request_reconnect(name, callback); });
 }
 
 Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
   proto::AdminRequest request;
   request.mutable_delete_volume()->set_name(name);
-  Result<proto::AdminReply> reply = is_forced ? call_with_forced_reservation(request)
-                                              : call_with_reservation(name, is_forced, request);
-  if (is_forced && !reply && reply.error().code == ErrorCode::kFenced) {
-    // The clients are unknown. An untagged process reconnects to the gateway that has its session.
-    ClientKeySet keys;
-    keys.insert_kind(ClientKind::kTag);
-    keys.insert_kind(ClientKind::kAnonymous);
-    request.mutable_delete_volume()->set_client_keys(keys.encode_keys());
-    request.mutable_delete_volume()->clear_reservation();
-    reply = call(request);
-  }
-  return reply.map([](const proto::AdminReply&) {});
-}
-
-Result<proto::AdminReply> AdminClient::call_with_forced_reservation(proto::AdminRequest& deletion) {
-  proto::DeleteVolume& fields = *deletion.mutable_delete_volume();
+  const auto discard_reply = [](const proto::AdminReply&) {};
+  if (!is_forced) return call_with_reservation(name, is_forced, request).map(discard_reply);
   proto::AdminRequest query;
-  query.mutable_show_volume()->set_name(fields.name());
+  query.mutable_show_volume()->set_name(name);
   const auto shown = call(query);
   RETURN_IF_ERROR(shown);
-  const proto::VolumeDescription& volume = shown->volume();
-  fields.set_expected_volume(volume.id());
-  const auto refuse = [&] {
-    return make_error(ErrorCode::kFenced, "volume '{}' cannot be reserved", volume.name());
-  };
-  // The controller refuses most volumes with snapshots, whose clients must then not be stalled.
-  if (volume.reason() == kUnconfirmedReason || !volume.snapshots().empty()) return refuse();
-  fields.mutable_reservation()->set_volume(volume.id());
-  if (volume.epoch() == 0) return call(deletion);
-  // Leaves time for the deletion itself.
-  const Duration timeout = limit_timeout(3 * kForcedDeletionTimeout) / 3;
-  const MonotonicTime deadline = loop_->get_time() + std::min(kDetachTimeout, timeout);
-  Result<AttachmentStatus> status = send_attachment_command(volume.name(), {}, timeout);
-  // A client that has just ended must be able to open the next volume of this name.
-  while (status && !describe_holder(*status).empty() && loop_->get_time() < deadline) {
-    pause(kDetachPollInterval);
-    status = send_attachment_command(volume.name(), {}, timeout);
-  }
-  if (!status || status->volume != VolumeId{volume.id()}) return refuse();
-  status = send_attachment_command(volume.name(),
-                                   {AttachmentCommand::Kind::kReserveForForcedDeletion}, timeout);
-  if (!status || status->volume != VolumeId{volume.id()}) return refuse();
-  fields.mutable_reservation()->set_number(status->reservation);
-  fields.set_client_keys(status->client_keys);
-  return call(deletion);
+  request.mutable_delete_volume()->set_expected_volume(shown->volume().id());
+  return call(request).map(discard_reply);
 }
 
 Result<proto::AdminReply> AdminClient::roll_back_volume(const std::string& path, bool is_forced) {
@@ -239,17 +170,25 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
   proto::AdminRequest query;
   query.mutable_show_volume()->set_name(name);
   std::optional<MonotonicTime> deadline;
-  std::optional<uint64_t> generation;
+  std::optional<uint64_t> table_version;
   while (true) {
     const auto shown = call(query);
     RETURN_IF_ERROR(shown);
     // A repetition must not reach a later volume of that name.
     if (reservation.volume() == 0) reservation.set_volume(shown->volume().id());
-    const Result<AttachmentStatus> status =
-        reserve_volume(shown->volume(), is_rollback, is_forced, generation);
-    RETURN_IF_ERROR(status);
-    reservation.set_number(status->reservation);
-    if (!is_rollback) request.mutable_delete_volume()->set_client_keys(status->client_keys);
+    const Result<VolumeReservation> reserved =
+        reserve_volume(shown->volume(), is_rollback, is_forced);
+    RETURN_IF_ERROR(reserved);
+    if (reserved->volume != VolumeId{reservation.volume()})
+      return make_error(ErrorCode::kNotFound, "volume '{}' has been deleted", name);
+    if (table_version.value_or(reserved->table_version) != reserved->table_version) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume '{}' was used after the check for clients, so the request has changed nothing",
+          name);
+    }
+    table_version = reserved->table_version;
+    reservation.set_number(reserved->number);
     if (!deadline) deadline = loop_->get_time() + limit_timeout(kReservationRetryTimeout);
     Result<proto::AdminReply> reply = call(request, is_rollback ? kRollbackTimeout : kReplyTimeout);
     if (reply || reply.error().code != ErrorCode::kFenced) return reply;
@@ -260,10 +199,8 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
   }
 }
 
-Result<AttachmentStatus> AdminClient::reserve_volume(const proto::VolumeDescription& volume,
-                                                     bool is_rollback, bool is_forced,
-                                                     std::optional<uint64_t>& generation) {
-  using Kind = AttachmentCommand::Kind;
+Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescription& volume,
+                                                      bool is_rollback, bool is_forced) {
   const std::string& name = volume.name();
   // The controller could not end a reservation of such a volume.
   if (volume.reason() == kUnconfirmedReason) {
@@ -274,52 +211,23 @@ Result<AttachmentStatus> AdminClient::reserve_volume(const proto::VolumeDescript
   if (!volume.rollback_snapshot().empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being rolled back", name);
   }
-  if (volume.epoch() == 0) {  // It has never started.
-    generation = 0;
-    return AttachmentStatus();
-  }
-  const auto check_status = [&](const AttachmentStatus& status) -> Result<> {
-    if (status.volume != VolumeId{volume.id()}) {
-      return make_error(ErrorCode::kNotFound, "volume '{}' has been deleted", name);
-    }
-    if (generation.value_or(status.generation) == status.generation) return {};
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "volume '{}' was used after the check for clients, so the request has changed nothing",
-        name);
-  };
+  if (volume.epoch() == 0)
+    return VolumeReservation{VolumeId{volume.id()}};  // It has never started.
   const MonotonicTime deadline = loop_->get_time() + limit_timeout(2 * kDetachTimeout) / 2;
-  const MonotonicTime epoch_deadline =
-      loop_->get_time() + limit_timeout(kDetachTimeout + kEpochChangeTimeout);
-  const Duration timeout = is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout;
-  const Kind unforced_kind = is_rollback ? Kind::kReserveForRollback : Kind::kReserve;
-  while (loop_->get_time() < epoch_deadline) {
-    auto status = send_attachment_command(name, {}, timeout);
-    if (!status) return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
-    RETURN_IF_ERROR(check_status(*status));
-    const bool is_attached = is_forced ? status->has_active_client
-                                       : !describe_holder(*status).empty() ||
-                                             (is_rollback && status->has_possible_reader);
-    if (is_attached && loop_->get_time() >= deadline) {
-      return tl::unexpected(make_attached_error(name, *status, is_rollback));
-    }
-    if (!is_attached && (is_forced || !status->may_omit_clients)) {
-      status = send_attachment_command(name, {is_forced ? Kind::kReserveByForce : unforced_kind},
-                                       timeout);
-      if (status) {
-        RETURN_IF_ERROR(check_status(*status));
-        generation = status->generation;
-        return status;
-      }
-      if (status.error().code != ErrorCode::kAttachedElsewhere) {
-        return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
-      }
+  while (true) {
+    Result<VolumeReservation> reserved = call_primary<VolumeReservation>(
+        is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout,
+        [&](Client& client, auto callback) { client.reserve_volume(name, is_forced, callback); });
+    if (reserved) return reserved;
+    if (reserved.error().code != ErrorCode::kAttachedElsewhere)
+      return tl::unexpected(make_unchecked_error(reserved.error(), is_rollback));
+    if (loop_->get_time() >= deadline) {
+      return make_error(ErrorCode::kAttachedElsewhere,
+                        "{}; stop and detach that client, or force the {} (--force)",
+                        reserved.error().message, is_rollback ? "rollback" : "deletion");
     }
     pause(kDetachPollInterval);
   }
-  return tl::unexpected(make_unchecked_error(
-      {ErrorCode::kTimeout, fmt::format("the epoch of volume '{}' has changed too recently", name)},
-      is_rollback));
 }
 
 void AdminClient::pause(Duration duration) {

@@ -12,9 +12,6 @@
 
 namespace buddy {
 
-// For example "gateway gateway-1, buddy (pid 71) on host-a". Empty if nothing is attached.
-std::string describe_holder(const AttachmentStatus& status);
-
 // Sends administrative requests to the leader, one at a time, and blocks for the reply.
 class AdminClient {
  public:
@@ -37,10 +34,11 @@ class AdminClient {
                                                       Duration timeout);
 
   // Asks the volume's primary. Fails with kTimeout if none answers within `timeout`.
-  // An inspection also awaits the primary's probe of a silent holder, for kClientPresenceTimeout.
-  Result<AttachmentStatus> control_attachment(const std::string& name,
-                                              const AttachmentCommand& command,
-                                              Duration timeout = kDefaultLeaderTimeout);
+  Result<proto::AttachmentResult> change_attachments(const std::string& name,
+                                                     const proto::AttachmentChange& change,
+                                                     Duration timeout = kDefaultLeaderTimeout);
+  // See Client::request_reconnect.
+  Result<> request_reconnect(const std::string& name);
   // Without `is_forced`, fails unless the volume is known not to be attached.
   Result<> delete_volume(const std::string& name, bool is_forced);
 
@@ -49,23 +47,18 @@ class AdminClient {
   // Increases when the leader or the connection to it changes.
   uint64_t get_session_count() const { return session_count_; }
 
-  // `path` is VOLUME@NAME. The primary refuses a connected client's volume even if `is_forced`.
+  // `path` is VOLUME@NAME. Without `is_forced`, fails like delete_volume.
   Result<proto::AdminReply> roll_back_volume(const std::string& path, bool is_forced);
 
  private:
-  Result<AttachmentStatus> send_attachment_command(const std::string& name,
-                                                   const AttachmentCommand& command,
-                                                   Duration timeout);
-  // Completes and sends `deletion`. Fails with kFenced if the volume cannot be reserved, or the
-  // reservation has ended.
-  Result<proto::AdminReply> call_with_forced_reservation(proto::AdminRequest& deletion);
+  // Calls start(client, callback) with a new client, and waits for the callback's result.
+  template <typename Value, typename Start>
+  Result<Value> call_primary(Duration timeout, Start start);
   // Sends a deletion or a rollback of volume `name` with a reservation from its primary.
   Result<proto::AdminReply> call_with_reservation(const std::string& name, bool is_forced,
                                                   proto::AdminRequest request);
-  // Returns the reservation's status. `is_forced` needs `is_rollback`. The first call sets
-  // `generation`, and a later one fails if the volume's attach generation differs from it.
-  Result<AttachmentStatus> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
-                                          bool is_forced, std::optional<uint64_t>& generation);
+  Result<VolumeReservation> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
+                                           bool is_forced);
   Duration limit_timeout(Duration timeout) const;
   void send_request();
   void handle_frame(const Frame& frame);

@@ -123,10 +123,12 @@ class FakeClient : public Client {
     timers_.back()->start(1ms);
   }
   void open_volume(const std::string&, Callback<std::shared_ptr<OpenVolume>>) override { FAIL(); }
-  void control_attachment(const std::string&, const AttachmentCommand&,
-                          Callback<AttachmentStatus>) override {
+  void change_attachments(const std::string&, proto::AttachmentChange,
+                          Callback<proto::AttachmentResult>) override {
     FAIL();
   }
+  void reserve_volume(const std::string&, bool, Callback<VolumeReservation>) override { FAIL(); }
+  void request_reconnect(const std::string&, Callback<void>) override { FAIL(); }
   void look_up_volume(const std::string&, Callback<VolumeInfo>) override { FAIL(); }
   void list_volumes(Callback<std::vector<std::string>>) override { FAIL(); }
   void collect_metrics(MetricList&) const override {}

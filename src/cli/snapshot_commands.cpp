@@ -50,7 +50,7 @@ class RollbackCommand : public SnapshotCommand {
   void declare_options(OptionList& options) override {
     SnapshotCommand::declare_options(options);
     options.add_flag("--force", is_forced_,
-                     "Also if the volume's client is attached but disconnected");
+                     "Also if the volume has attachments, which are detached");
   }
 
   Result<> execute() override {

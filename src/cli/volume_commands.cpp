@@ -303,8 +303,7 @@ class ResizeCommand : public VolumeCommand {
     RETURN_IF_ERROR(reply);
     if (!print_if_json(reply->volume())) print_volume(reply->volume());
     if (!should_reconnect_) return {};
-    const auto status =
-        get_client().control_attachment(name_, {AttachmentCommand::Kind::kRequestReconnect});
+    const auto status = get_client().request_reconnect(name_);
     if (status) return {};
     return make_error(
         status.error().code,

@@ -1,1 +1,1 @@
-add_component(client buddy_rpc)
+add_component(client buddy_attachment buddy_rpc)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "attachment/endpoint.h"
 #include "client/client_fixture.h"
 
 namespace buddy::test {
@@ -18,22 +19,36 @@ class ClientAttachTest : public ClientFixture {
   Outcome<std::shared_ptr<AttachedVolume>> attach;
 };
 
-TEST_F(ClientAttachTest, LearnsGenerationAndWaitsForPreviousHolder) {
+TEST_F(ClientAttachTest, RepeatsTheChangeWithTheTableVersionAndTheSameIdentifier) {
   start_attach(/*is_forced=*/true);
-  take_request(primary).reply({.status = ReplyStatus::kGenerationMismatch, .attach_generation = 5});
-  take_request(primary).reply({.status = ReplyStatus::kUnavailable, .attach_generation = 5});
+  const ReceivedRequest first = take_request(primary);
+  first.reply_with_generation(5, ReplyStatus::kVersionMismatch);
+  take_request(primary).reply({.status = ReplyStatus::kWaitingForClient});
   const ReceivedRequest request = take_request(primary);
-  EXPECT_EQ(request.attach_generation, 5);
-  EXPECT_EQ(request.flags, kForceFlag);
-  request.reply({.attach_generation = 6});
+  EXPECT_EQ(request.decode_change().expected_version(), 5);
+  EXPECT_EQ(request.decode_change().id(), first.decode_change().id());
+  EXPECT_TRUE(request.decode_change().open_library().is_forced());
+  request.reply_with_generation(6);
   deliver_messages();
   attach.get_value()->read(0, 1, {});
-  EXPECT_EQ(take_request(primary).attach_generation, 6);
+  EXPECT_EQ(take_request(primary).generation, 6);
 }
 
-TEST_F(ClientAttachTest, ReportsOtherHolderWithoutRetry) {
+TEST_F(ClientAttachTest, OpensAnEndpointOnlyOfItsOwnVolume) {
+  Endpoint endpoint{"disk", VolumeId{route.volume() + 1}, std::string(kTokenBytes, 't')};
+  client->attach_volume(format_endpoint(endpoint), /*is_forced=*/false, attach.make_callback());
+  deliver_messages();
+  EXPECT_EQ(attach.get_error_code(), ErrorCode::kNotFound);
+  endpoint.volume = VolumeId{route.volume()};
+  client->attach_volume(format_endpoint(endpoint), /*is_forced=*/false, [](const auto&) {});
+  EXPECT_EQ(take_request(primary).decode_change().open_token().token(), endpoint.token);
+}
+
+TEST_F(ClientAttachTest, ReportsOtherWriterWithoutRetry) {
   start_attach();
-  take_request(primary).reply({.status = ReplyStatus::kAttachedElsewhere});
+  proto::AttachmentResult refusal;
+  refusal.set_error_code(to_integer(ErrorCode::kAttachedElsewhere));
+  take_request(primary).reply_with_result(refusal);
   world.run_for(1s);
   EXPECT_EQ(attach.get_error_code(), ErrorCode::kAttachedElsewhere);
   EXPECT_TRUE(primary.requests.empty());
@@ -53,19 +68,22 @@ TEST_F(ClientAttachTest, WaitsForNewVolumeToStart) {
   world.run_for(1s);
   EXPECT_TRUE(primary.requests.empty());
   set_configuration(10, 1, 2);
-  EXPECT_EQ(take_request(primary).operation, Operation::kAttach);
+  EXPECT_TRUE(take_request(primary).decode_change().has_open_library());
 }
 
 TEST_F(ClientAttachTest, UndoesTimedOutAttach) {
   start_attach();
   const ReceivedRequest abandoned = take_request(primary);
-  const ReceivedRequest first_detach = take_request(primary, 6s);
-  EXPECT_GT(first_detach.connection_number, abandoned.connection_number);
-  first_detach.reply({.attach_generation = 1});
+  const ReceivedRequest inspection = take_request(primary, 6s);
+  EXPECT_GT(inspection.connection_number, abandoned.connection_number);
+  proto::AttachmentResult result;
+  proto::Attachment& attachment = *result.mutable_table()->add_attachments();
+  attachment.set_kind(proto::Attachment::LIBRARY);
+  attachment.set_client(to_integer(primary.last_client));
+  attachment.set_generation(1);
+  inspection.reply_with_result(result);
   EXPECT_EQ(attach.get_error_code(), ErrorCode::kTimeout);
-  const ReceivedRequest detach = take_request(primary);
-  EXPECT_EQ(detach.operation, Operation::kDetach);
-  EXPECT_EQ(detach.attach_generation, 1);
+  EXPECT_EQ(take_request(primary).decode_change().release().generation(), 1);
 }
 
 TEST_F(ClientAttachTest, DetachWaitsForRequestsThenReleasesResources) {
@@ -78,6 +96,8 @@ TEST_F(ClientAttachTest, DetachWaitsForRequestsThenReleasesResources) {
   ASSERT_EQ(primary.requests.size(), 1);
   take_request(primary).reply();
   take_request(primary).reply();
+  deliver_messages();
+  volume.reset();
   world.run_for(6s);
   EXPECT_TRUE(write.has_succeeded());
   EXPECT_TRUE(detach.has_succeeded());
@@ -93,16 +113,18 @@ TEST_F(ClientAttachTest, BackgroundDetachOutlastsIoTimeout) {
   volume.reset();
   world.run_for(20s);
   primary.start();
-  EXPECT_EQ(take_request(primary, 1s).operation, Operation::kDetach);
+  EXPECT_TRUE(take_request(primary, 1s).decode_change().has_release());
 }
 
-TEST_F(ClientAttachTest, ReattachOvertakesUnansweredDetach) {
+TEST_F(ClientAttachTest, ReattachFollowsBackgroundRelease) {
   attach_volume();
   volume.reset();
-  take_request(primary);
+  const ReceivedRequest release = take_request(primary);
   start_attach();
-  // Expecting generation 1 makes generation 2, which the delayed detach cannot affect.
-  EXPECT_EQ(take_request(primary).attach_generation, 1);
+  deliver_messages();
+  EXPECT_TRUE(primary.requests.empty());
+  release.reply_with_generation(2);
+  EXPECT_EQ(take_request(primary).decode_change().expected_version(), 2);
 }
 
 TEST_F(ClientAttachTest, SendsKeepalivesWhileIdle) {
@@ -136,7 +158,7 @@ TEST_F(ClientAttachTest, SendsNoPingPerRequest) {
 }
 
 TEST_F(ClientAttachTest, BatchesLookupsAndSharesChannels) {
-  primary.on_request = [](const ReceivedRequest& request) { request.reply(); };
+  primary.on_request = [](const ReceivedRequest& request) { request.reply_with_generation(1); };
   std::deque<Outcome<std::shared_ptr<AttachedVolume>>> attaches(500);
   for (size_t index = 0; index < attaches.size(); ++index) {
     const std::string name = fmt::format("disk-{}", index);

@@ -67,6 +67,7 @@ struct VolumeInfo {
 struct VolumeReservation {
   VolumeId volume{};
   uint64_t number = 0;
+  uint64_t table_version = 0;  // It has risen if a client has opened the volume.
 };
 
 struct BlockStatus {
@@ -156,6 +157,9 @@ class Client {
   // Resolves `name` at the controller, and returns the same object if that volume is open already.
   virtual void open_volume(const std::string& name,
                            Callback<std::shared_ptr<OpenVolume>> callback) = 0;
+  // Keeps the volume open for one call of OpenVolume::change_attachments.
+  virtual void change_attachments(const std::string& name, proto::AttachmentChange change,
+                                  Callback<proto::AttachmentResult> callback) = 0;
   // Reserves the volume for a deletion or a rollback, which keeps all clients out until the
   // controller has carried that out or cancelled it. Without `is_forced`, fails with
   // kAttachedElsewhere if the volume has an attachment that is not fenced.

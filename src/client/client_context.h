@@ -31,8 +31,8 @@ struct ClientContext {
         .first->second;
   }
 
-  // Request identifiers and connection numbers. One counter serves all attachments, so a new
-  // attachment's numbers exceed those of every earlier attachment of the same volume.
+  // Request identifiers and connection numbers. One counter serves all sessions, so a new
+  // session's numbers exceed those of every earlier session of the same volume.
   uint64_t allocate_number() { return ++last_number; }
 
   Runtime& runtime;

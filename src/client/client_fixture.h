@@ -65,7 +65,7 @@ class ClientFixture : public testing::Test {
   void attach_volume() {
     Outcome<std::shared_ptr<AttachedVolume>> attach;
     client->attach_volume("disk", /*is_forced=*/false, attach.make_callback());
-    take_request(primary).reply({.attach_generation = 1});
+    take_request(primary).reply_with_generation(1);
     deliver_messages();
     volume = attach.get_value();
   }

@@ -18,8 +18,7 @@ class DeferredWriteTest : public ClientFixture {
         return request.reply({}, Buffer::allocate_zeroed(request.length_bytes));
       const bool is_refused = request.operation == Operation::kWrite && !has_space;
       refusal_count += is_refused ? 1 : 0;
-      request.reply({.status = is_refused ? ReplyStatus::kWaitingForSpace : ReplyStatus::kOk,
-                     .attach_generation = 1});
+      request.reply({.status = is_refused ? ReplyStatus::kWaitingForSpace : ReplyStatus::kOk});
     };
     volume->write(kGiB, Buffer::allocate_zeroed(2 * kMaxBytesInFlight), writes[0].make_callback());
     for (size_t index = 1; index < writes.size(); ++index) write_block(index, writes[index]);

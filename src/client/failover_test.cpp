@@ -144,7 +144,7 @@ TEST_F(ClientFailoverTest, SupersedesTimedOutWrite) {
 
 TEST_F(ClientFailoverTest, SupersedesUnansweredWriteAcrossReattach) {
   volume.reset();
-  EXPECT_EQ(take_request(primary).operation, Operation::kDetach);
+  take_request(primary).reply_with_generation(2);
   attach_volume();
   volume->read(0, 512, {});
   EXPECT_GT(take_request(primary).connection_number, first_attempt.connection_number);
@@ -300,7 +300,8 @@ class UnansweredReadTest : public ClientFixture {
     Outcome<std::shared_ptr<OpenVolume>> open;
     client->open_volume("disk", open.make_callback());
     world.run_for(2s);
-    volume = open_volume = open.get_value();
+    open_volume = open.get_value();
+    volume = open_volume->create_view({.generation = 1});
     volume->read(0, kBlockBytes, read.make_callback());
   }
 
@@ -308,50 +309,54 @@ class UnansweredReadTest : public ClientFixture {
   Outcome<Buffer> read;
 };
 
-TEST_F(UnansweredReadTest, DelaysNeitherAChangeOfWriterNorOtherBlocks) {
-  Outcome<> write;
-  open_volume->detach([](const Result<>&) {});
-  open_volume->request_claim({}, [](const Result<ClaimGrant>&) {});
-  open_volume->attach({.owner = 1}, {}, [](const Result<>&) {});
-  write_block(1, write);
-  world.run_for(100ms);
-  EXPECT_TRUE(write.has_succeeded());
-  EXPECT_TRUE(read.is_pending());
-}
-
-TEST_F(UnansweredReadTest, ClaimBehindABlockedWriteDelaysNoOtherBlock) {
+TEST_F(UnansweredReadTest, DelaysNeitherAChangeNorOtherBlocks) {
   Outcome<> blocked_write;
+  Outcome<proto::AttachmentResult> change;
   Outcome<> write;
   write_block(0, blocked_write);
-  open_volume->request_claim({}, [](const Result<ClaimGrant>&) {});
+  open_volume->change_attachments({}, change.make_callback());
   write_block(1, write);
   world.run_for(100ms);
+  EXPECT_TRUE(change.has_succeeded());
   EXPECT_TRUE(write.has_succeeded());
-  EXPECT_TRUE(blocked_write.is_pending());
+  EXPECT_TRUE(read.is_pending() && blocked_write.is_pending());
 }
 
-TEST_F(UnansweredReadTest, ClaimOvertakesAWriteThatAwaitsARepair) {
-  primary.on_request = [](const ReceivedRequest& request) {
-    const bool is_write = request.operation == Operation::kWrite;
-    request.reply({.status = is_write ? ReplyStatus::kWaitingForRepair : ReplyStatus::kOk});
-  };
+TEST_F(UnansweredReadTest, BlocksAnotherViewUntilItsOwnIsDestroyed) {
+  Outcome<> dropped_write;
+  write_block(0, dropped_write);
+  std::shared_ptr<AttachedVolume> view =
+      std::exchange(volume, open_volume->create_view({.generation = 2}));
   Outcome<> write;
-  write_block(1, write);
-  // The first claim precedes the refusal, and the second follows it.
-  for (int index = 0; index < 2; ++index) {
-    Outcome<ClaimGrant> claim;
-    open_volume->request_claim({}, claim.make_callback());
-    world.run_for(100ms);
-    ASSERT_FALSE(claim.is_pending());
-  }
+  write_block(0, write);
+  world.run_for(100ms);
   EXPECT_TRUE(write.is_pending());
+  view.reset();
+  world.run_for(100ms);
+  EXPECT_TRUE(write.has_succeeded());
+  EXPECT_TRUE(dropped_write.is_pending());
 }
 
-TEST_F(UnansweredReadTest, StallOutlastsATimeoutAndADetach) {
+TEST_F(UnansweredReadTest, FencingClosesOnlyOneView) {
+  primary.on_request = [](const ReceivedRequest& request) {
+    request.reply({.status = request.generation == 1 ? ReplyStatus::kFenced : ReplyStatus::kOk});
+  };
+  Outcome<> fenced_write;
+  write_block(1, fenced_write);
+  const auto fenced_view = std::exchange(volume, open_volume->create_view({.generation = 2}));
+  Outcome<> write;
+  write_block(0, write);
+  world.run_for(100ms);
+  EXPECT_EQ(read.get_error_code(), ErrorCode::kFenced);
+  EXPECT_TRUE(fenced_view->get_info().is_closed);
+  EXPECT_TRUE(write.has_succeeded());
+}
+
+TEST_F(UnansweredReadTest, StallOutlastsATimeoutAndAChange) {
   world.run_for(kIoTimeout + 100ms);
   ASSERT_EQ(read.get_error_code(), ErrorCode::kTimeout);
   ASSERT_TRUE(buddy.requests.empty());
-  open_volume->detach([](const Result<>&) {});
+  open_volume->change_attachments({}, [](const auto&) {});
   volume->read(0, kBlockBytes, [](const Result<Buffer>&) {});
   EXPECT_EQ(take_request(buddy, kMaxDetectionTime / 2).operation, Operation::kHandover);
 }

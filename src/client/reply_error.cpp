@@ -16,24 +16,24 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kWrongEpoch, ErrorCode::kUnavailable, "in another epoch"},
     {ReplyStatus::kNotPrimary, ErrorCode::kUnavailable, "not the primary"},
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
-    {ReplyStatus::kWaitingForWriter, ErrorCode::kUnavailable, "possibly in use by another client"},
-    {ReplyStatus::kWaitingForDetach, ErrorCode::kUnavailable, "still attached to another client"},
+    {ReplyStatus::kWaitingForClient, ErrorCode::kUnavailable, "possibly in use by another client"},
     {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back or deleted"},
     {ReplyStatus::kWaitingForRepair, ErrorCode::kUnavailable,
      "waiting for an absent copy of a damaged block"},
     {ReplyStatus::kWaitingForSpace, ErrorCode::kUnavailable, "waiting for spare disk space"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
-    {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
-    {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "attached to another client"},
-    {ReplyStatus::kFenced, ErrorCode::kFenced, "fenced: another client has attached it"},
+    {ReplyStatus::kVersionMismatch, ErrorCode::kUnavailable, "changed by another client"},
+    {ReplyStatus::kReadCountOutdated, ErrorCode::kUnavailable,
+     "overtaken by another client's read"},
+    {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "read-only for this client"},
+    {ReplyStatus::kFenced, ErrorCode::kFenced,
+     "fenced: this client's attachment has been replaced or detached, or the volume rolled back"},
     {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},
     {ReplyStatus::kNoSpace, ErrorCode::kNoSpace, "out of disk space"},
     {ReplyStatus::kDamaged, ErrorCode::kDamaged, "damaged on every copy"},
     {ReplyStatus::kDamagedOnReachableCopies, ErrorCode::kDamagedOnReachableCopies,
      "damaged on every reachable copy"},
     {ReplyStatus::kSnapshotDeleted, ErrorCode::kNotFound, "the snapshot has been deleted"},
-    {ReplyStatus::kPermitExpired, ErrorCode::kTimeout,
-     "attached to a silent client, and its handover permit may have expired during this attach"},
     {ReplyStatus::kClientUnreachable, ErrorCode::kUnavailable,
      "open at a gateway or library client that does not answer: it is cut off or has ended"},
 });
@@ -53,7 +53,7 @@ std::string_view describe_status(ReplyStatus status) {
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {
   const StatusMeaning meaning = get_meaning(status);
   if (status == ReplyStatus::kAttachedElsewhere || status == ReplyStatus::kFenced ||
-      status == ReplyStatus::kPermitExpired || status == ReplyStatus::kClientUnreachable) {
+      status == ReplyStatus::kClientUnreachable) {
     return {meaning.code, fmt::format("volume '{}' is {}", volume_name, meaning.description)};
   }
   return {meaning.code, fmt::format("volume '{}': offset_bytes={} length_bytes={}: {}", volume_name,

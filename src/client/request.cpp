@@ -1,7 +1,6 @@
 #include "client/request.h"
 
 #include <algorithm>
-#include <sstream>
 
 namespace buddy {
 namespace {
@@ -54,53 +53,37 @@ void pass_result(VolumeRequest& request,
 }
 
 void pass_result(VolumeRequest& request,
-                 const AttachedVolume::Callback<AttachmentStatus>& callback) {
-  ByteSpan payload = request.data.span();
-  AttachmentReport report;
-  if (!consume_struct(payload, report)) {
-    return callback(make_error(ErrorCode::kProtocolViolation, "malformed attachment report"));
-  }
-  AttachmentStatus status{.is_holder_connected = report.is_holder_connected != 0,
-                          .is_holder_unconfirmed = report.is_holder_unconfirmed != 0,
-                          .may_have_moved_owner = report.may_have_moved_owner != 0,
-                          .may_omit_clients = report.may_omit_clients != 0,
-                          .handover_timeout = std::chrono::seconds(report.handover_seconds),
-                          .has_active_client = report.has_active_client != 0,
-                          .has_possible_reader = report.has_possible_reader != 0,
-                          .volume = report.volume,
-                          .generation = report.generation,
-                          .reservation = report.reservation};
-  const std::string text(reinterpret_cast<const char*>(payload.data()), payload.size());
-  if (request.operation == Operation::kReserve) {
-    status.client_keys = text;
-    return callback(std::move(status));
-  }
-  std::istringstream lines(text);
-  if (report.has_holder != 0) std::getline(lines, status.holder.emplace());
-  for (std::string line; std::getline(lines, line);) {
-    (report.has_standbys != 0 ? status.standbys : status.readers).push_back(line);
-  }
-  callback(std::move(status));
+                 const AttachedVolume::Callback<proto::AttachmentResult>& callback) {
+  callback(decode_attachment_result(request.data));
 }
 
-void pass_result(VolumeRequest& request, const AttachedVolume::Callback<ClaimGrant>& callback) {
+void pass_result(VolumeRequest& request,
+                 const AttachedVolume::Callback<ReservationReport>& callback) {
   ByteSpan payload = request.data.span();
-  ClaimReport report;
-  if (!consume_struct(payload, report)) {
-    return callback(make_error(ErrorCode::kProtocolViolation, "malformed claim"));
-  }
-  callback(
-      ClaimGrant{report.claim, report.is_shared_claim_valid != 0, decode_client_records(payload)});
+  ReservationReport report;
+  if (consume_struct(payload, report)) return callback(report);
+  callback(make_error(ErrorCode::kProtocolViolation, "malformed reservation report"));
 }
 
 }  // namespace
+
+Result<proto::AttachmentResult> decode_attachment_result(const Buffer& payload) {
+  proto::AttachmentResult result;
+  if (!result.ParseFromArray(payload.data(), static_cast<int>(payload.size())))
+    return make_error(ErrorCode::kProtocolViolation, "malformed attachment result");
+  if (result.error_code() == 0) return result;
+  return tl::unexpected(Error{static_cast<ErrorCode>(result.error_code()), result.error_message()});
+}
 
 uint64_t RequestPart::get_transfer_bytes() const {
   return operation == Operation::kRead || operation == Operation::kWrite ? length_bytes : 0;
 }
 
 Buffer RequestPart::get_payload() const {
-  if (!request->has_range()) return request->data;
+  if (request->change) {
+    const std::string encoded = request->change->SerializeAsString();
+    return Buffer::copy_from(std::as_bytes(std::span(encoded)));
+  }
   if (operation != Operation::kWrite) return {};
   if (request->data.empty()) return Buffer::allocate_zeroed(length_bytes);
   return request->data.slice(offset_bytes - request->offset_bytes, length_bytes);

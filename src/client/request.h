@@ -10,23 +10,28 @@
 
 namespace buddy {
 
+struct SessionUser;
+
 // One call on an AttachedVolume, of any alignment and length.
 struct VolumeRequest {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
-  // The data of a write, which writes zeros if this is empty, or a control operation's payload. For
-  // other requests than reads, it becomes the payload of the reply.
+  // The data of a write, which writes zeros if this is empty. For other requests than reads, it
+  // becomes the payload of the reply.
   Buffer data;
   std::variant<AttachedVolume::Callback<void>, AttachedVolume::Callback<Buffer>,
                AttachedVolume::Callback<BufferList>,
                AttachedVolume::Callback<std::vector<BlockStatus>>,
-               AttachedVolume::Callback<AttachmentStatus>, AttachedVolume::Callback<ClaimGrant>>
+               AttachedVolume::Callback<proto::AttachmentResult>,
+               AttachedVolume::Callback<ReservationReport>>
       callback;
   // For a control operation, which has no range: ClientRequest::length_bytes.
   uint64_t argument = 0;
   uint32_t flags = 0;  // As in ClientRequest.
   SnapshotSelection snapshots;
+  std::shared_ptr<proto::AttachmentChange> change;  // For kChangeAttachments.
+  SessionUser* user = nullptr;                      // Null for the session's own requests.
   MonotonicTime submit_time{};
   MonotonicTime deadline{};
   std::optional<Error> error;
@@ -38,8 +43,6 @@ struct VolumeRequest {
 
   // Earlier unfinished requests that conflict with this one.
   uint32_t blocker_count = 0;
-  // See RequestQueue::let_claims_overtake.
-  bool awaits_repair = false;
   // A part waits for spare space, so no further one is sent.
   bool awaits_space = false;
   uint32_t unfinished_part_count = 0;
@@ -47,9 +50,7 @@ struct VolumeRequest {
   uint64_t split_bytes = 0;
 
   bool has_range() const { return operation <= Operation::kBlockStatus; }
-  bool is_modification() const {
-    return operation == Operation::kWrite || operation == Operation::kZero;
-  }
+  bool is_modification() const { return buddy::is_modification(operation); }
   uint64_t get_end_bytes() const { return offset_bytes + length_bytes; }
   bool is_finished() const { return unfinished_part_count == 0 && split_bytes == length_bytes; }
 };
@@ -86,6 +87,9 @@ struct RequestPart {
 // Removes the next part from the front of what remains of `request`. It transfers at most
 // `max_bytes`, a multiple of kBlockBytes.
 RequestPart split_next_part(RequestList::iterator request, uint64_t max_bytes);
+
+// A refused change becomes an error.
+Result<proto::AttachmentResult> decode_attachment_result(const Buffer& payload);
 
 // Passes the request's error or result to its callback.
 void run_callback(VolumeRequest& request);

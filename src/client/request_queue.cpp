@@ -10,22 +10,8 @@ namespace {
 
 constexpr size_t kExtendedAdmissionCount = 16 * kMaxRequestsInFlight;
 
-bool is_barrier(const VolumeRequest& request) {
-  return request.operation == Operation::kAttach || request.operation == Operation::kDetach ||
-         request.operation == Operation::kRequestClaim;
-}
-
 bool are_conflicting(const VolumeRequest& earlier, const VolumeRequest& later) {
-  if (earlier.operation == Operation::kRequestClaim ||
-      earlier.operation == Operation::kRecordClient) {
-    return !later.has_range();
-  }
-  if (is_barrier(earlier)) return true;
-  if (earlier.awaits_repair && later.operation == Operation::kRequestClaim) return false;
-  if (is_barrier(later)) {
-    const bool follows_read = earlier.has_range() && !earlier.is_modification();
-    return !follows_read || (later.flags & kReaderFlag) == 0;
-  }
+  if (!earlier.has_range() || !later.has_range()) return earlier.has_range() == later.has_range();
   return earlier.offset_bytes < later.get_end_bytes() &&
          later.offset_bytes < earlier.get_end_bytes() &&
          (earlier.is_modification() || later.is_modification());
@@ -34,9 +20,9 @@ bool are_conflicting(const VolumeRequest& earlier, const VolumeRequest& later) {
 // `earlier` is the last request that conflicts with `later`, whose timeout becomes that of
 // `earlier`.
 bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
-  return earlier.blocker_count > 0 && earlier.operation == Operation::kWrite &&
-         later.operation == Operation::kWrite && earlier.offset_bytes == later.offset_bytes &&
-         earlier.length_bytes == later.length_bytes &&
+  return earlier.blocker_count > 0 && earlier.user == later.user &&
+         earlier.operation == Operation::kWrite && later.operation == Operation::kWrite &&
+         earlier.offset_bytes == later.offset_bytes && earlier.length_bytes == later.length_bytes &&
          later.deadline - earlier.deadline <= kClientTickInterval;
 }
 
@@ -44,6 +30,7 @@ bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
 
 void RequestQueue::push(VolumeRequest request) {
   waiting_.push_back(std::move(request));
+  if (!waiting_.back().has_range()) return admit_request(std::prev(waiting_.end()));
   admit_waiting_requests();
 }
 
@@ -52,35 +39,18 @@ void RequestQueue::remove(RequestList::iterator request, RequestList& destinatio
   for (auto later = std::next(request); blocked_count_ > 0 && later != admitted_.end(); ++later) {
     if (later->blocker_count > 0 && are_conflicting(*request, *later)) remove_blocker(later);
   }
+  if (request->blocker_count > 0) --blocked_count_;
   destination.splice(destination.end(), admitted_, request);
   for (VolumeRequest& merged : request->merged_writes) merged.error = request->error;
   destination.splice(destination.end(), request->merged_writes);
   admit_waiting_requests();
 }
 
-bool RequestQueue::has_blocked_control_request() const {
-  return std::ranges::any_of(admitted_, [](const VolumeRequest& request) {
-    return request.blocker_count > 0 && !request.has_range() &&
-           request.operation != Operation::kRequestClaim;
-  });
-}
-
-bool RequestQueue::blocks_attachment_change(RequestList::const_iterator request,
-                                            MonotonicTime submit_time) const {
-  return std::any_of(std::next(request), admitted_.end(), [&](const VolumeRequest& later) {
-    return (later.operation == Operation::kAttach || later.operation == Operation::kDetach) &&
-           later.submit_time <= submit_time && are_conflicting(*request, later);
-  });
-}
-
-void RequestQueue::let_claims_overtake(RequestList::iterator request) {
-  if (request->awaits_repair) return;
-  for (auto later = std::next(request); later != admitted_.end(); ++later) {
-    if (!are_conflicting(*request, *later)) continue;
-    if (later->operation == Operation::kRequestClaim) remove_blocker(later);
-    if (later->has_range()) let_claims_overtake(later);
+void RequestQueue::remove_waiting_requests(const SessionUser* user, RequestList& destination) {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto request = next++;
+    if (request->user == user) destination.splice(destination.end(), waiting_, request);
   }
-  request->awaits_repair = true;
 }
 
 void RequestQueue::remove_blocker(RequestList::iterator blocked) {
@@ -104,27 +74,28 @@ RequestPart RequestQueue::take_ready_part(size_t index, uint64_t max_bytes) {
 }
 
 void RequestQueue::admit_waiting_requests() {
-  while (!waiting_.empty() && admitted_.size() < max_admitted_count_) {
-    const auto request = waiting_.begin();
-    VolumeRequest* last_blocker = nullptr;
-    for (VolumeRequest& earlier : admitted_) {
-      if (!are_conflicting(earlier, *request)) continue;
-      ++request->blocker_count;
-      request->awaits_repair |= earlier.awaits_repair && request->has_range();
-      if (earlier.is_modification() || !is_bug_seeded("write_is_merged_across_read"))
-        last_blocker = &earlier;
-    }
-    if (last_blocker != nullptr && can_merge(*last_blocker, *request)) {
-      last_blocker->data = std::exchange(request->data, {});
-      last_blocker->merged_writes.splice(last_blocker->merged_writes.end(), waiting_, request);
-      continue;
-    }
-    admitted_.splice(admitted_.end(), waiting_, request);
-    if (request->blocker_count == 0) {
-      ready_.push_back(request);
-    } else {
-      ++blocked_count_;
-    }
+  while (!waiting_.empty() && admitted_.size() < max_admitted_count_)
+    admit_request(waiting_.begin());
+}
+
+void RequestQueue::admit_request(RequestList::iterator request) {
+  VolumeRequest* last_blocker = nullptr;
+  for (VolumeRequest& earlier : admitted_) {
+    if (!are_conflicting(earlier, *request)) continue;
+    ++request->blocker_count;
+    if (earlier.is_modification() || !is_bug_seeded("write_is_merged_across_read"))
+      last_blocker = &earlier;
+  }
+  if (last_blocker != nullptr && can_merge(*last_blocker, *request)) {
+    last_blocker->data = std::exchange(request->data, {});
+    last_blocker->merged_writes.splice(last_blocker->merged_writes.end(), waiting_, request);
+    return;
+  }
+  admitted_.splice(admitted_.end(), waiting_, request);
+  if (request->blocker_count == 0) {
+    ready_.push_back(request);
+  } else {
+    ++blocked_count_;
   }
 }
 

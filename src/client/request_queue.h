@@ -9,29 +9,23 @@ namespace buddy {
 
 // The unfinished requests of one volume, in submission order. A request becomes ready once every
 // earlier request that conflicts with it has been removed. Two requests conflict if their byte
-// ranges overlap and one of them modifies data; an attach or a detach conflicts with everything.
-// With kReaderFlag it overtakes earlier reads, which need no attachment then, and which may wait
-// for an absent copy of a damaged block. A claim takes nothing, so later I/O overtakes it too.
+// ranges overlap and one of them modifies data, or if neither has a range.
 //
-// A write that directly follows a blocked write of the same range is merged into it. No request can
-// observe the older data, so one round trip serves all the writes that wait for a hot block.
+// A write that directly follows its user's blocked write of the same range is merged into it. No
+// request can observe the older data, so one round trip serves all the writes that wait for a hot
+// block.
 class RequestQueue {
  public:
   void push(VolumeRequest request);
-  // Moves `request`, which has been ready or is the oldest, and the writes that were merged into
-  // it, to the end of `destination`.
+  // Moves `request`, which has been admitted, and the writes that were merged into it, to the end
+  // of `destination`.
   void remove(RequestList::iterator request, RequestList& destination);
+  // Moves those requests of `user` that have not been admitted.
+  void remove_waiting_requests(const SessionUser* user, RequestList& destination);
 
   bool is_empty() const { return admitted_.empty(); }
   RequestList::iterator get_oldest() { return admitted_.begin(); }
-  // Whether a request that is neither I/O nor a claim waits for an earlier request.
-  bool has_blocked_control_request() const;
-  // Whether an attach or a detach that was submitted by `submit_time` waits for `request`.
-  bool blocks_attachment_change(RequestList::const_iterator request,
-                                MonotonicTime submit_time) const;
-  // For a request that the primary has refused until a repair, or until it has space. Its next
-  // attempt is like later I/O, and so is the I/O that waits for it.
-  void let_claims_overtake(RequestList::iterator request);
+  RequestList& get_admitted_requests() { return admitted_; }
   // While writes wait for space, more requests are admitted, so that others can overtake them.
   void set_extended_admission(bool is_extended);
 
@@ -44,6 +38,7 @@ class RequestQueue {
  private:
   void remove_blocker(RequestList::iterator blocked);
   void admit_waiting_requests();
+  void admit_request(RequestList::iterator request);
 
   size_t max_admitted_count_ = kMaxRequestsInFlight;  // Bounds the cost of the conflict checks.
   RequestList admitted_;

@@ -183,7 +183,10 @@ void RouteDirectory::handle_frame(Frame& frame) {
   // A session sends each address once, and disk identifiers are unique across clusters.
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
   if (!accept_cluster(update)) return refuse_answers(update);
-  for (const proto::Route& route : update.routes()) handle_route(route);
+  for (proto::Route& route : *update.mutable_routes()) {
+    route.set_cluster_id(update.cluster_id());
+    handle_route(route);
+  }
   for (const std::string& name : update.unknown_names()) {
     handle_answer(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
   }

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "attachment/attachment.pb.h"
 #include "common/check.h"
 #include "rpc/channel.h"
 #include "rpc/client_messages.h"
@@ -123,6 +124,24 @@ class ScriptedServer final : public ScriptedEndpoint {
       reply.request_id = request_id;
       channel->send(reply, std::move(reply_payload));
     }
+    // For a change. `generation` is also the table's version.
+    void reply_with_generation(uint64_t generation, ReplyStatus status = ReplyStatus::kOk) const {
+      proto::AttachmentResult result;
+      result.mutable_table()->set_version(generation);
+      result.mutable_attachment()->set_generation(generation);
+      reply_with_result(result, status);
+    }
+    void reply_with_result(const proto::AttachmentResult& result,
+                           ReplyStatus status = ReplyStatus::kOk) const {
+      const std::string encoded = result.SerializeAsString();
+      reply({.status = status}, Buffer::copy_from(std::as_bytes(std::span(encoded))));
+    }
+    proto::AttachmentChange decode_change() const {
+      proto::AttachmentChange change;
+      CHECK(operation == Operation::kChangeAttachments);
+      CHECK(change.ParseFromArray(payload.data(), static_cast<int>(payload.size())));
+      return change;
+    }
   };
 
   using ScriptedEndpoint::ScriptedEndpoint;
@@ -131,6 +150,7 @@ class ScriptedServer final : public ScriptedEndpoint {
   // If set, it receives the requests instead.
   std::function<void(const ReceivedRequest&)> on_request;
   size_t ping_count = 0;
+  ClientId last_client{};
 
  private:
   void handle_frame(Channel& channel, Frame& frame) override {
@@ -138,6 +158,8 @@ class ScriptedServer final : public ScriptedEndpoint {
       ++ping_count;
       channel.send_frame(frame.type, frame.header, std::move(frame.payload), Priority::kUrgent);
     }
+    if (ClientHello hello; frame.type == hello.kType && frame.decode_header(hello))
+      last_client = hello.client;
     if (frame.type != FrameType::kClientRequest) return;
     ClientRequest header;
     CHECK(frame.decode_header(header));

@@ -126,7 +126,7 @@ void ServerLink::close_channel(const Error& error) {
 }
 
 void ServerLink::handle_ready() {
-  channel_->send(hello_, Buffer::copy_from(std::as_bytes(std::span(options_.description))));
+  channel_->send(hello_);
   // Not urgent, because it must not overtake the hello. Its echo proves that the disk is right.
   channel_->send(ClientPing{monitor_.record_ping().time_since_epoch().count()},
                  is_bug_seeded("first_client_ping_is_not_padded")

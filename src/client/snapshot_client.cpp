@@ -16,7 +16,7 @@ class SnapshotHandle final : public OpenSnapshot {
 
   const SnapshotInfo& get_snapshot_info() const override { return info_; }
   VolumeInfo get_info() const override {
-    return {.id = info_.volume, .size_bytes = info_.size_bytes, .owner = info_.sequence};
+    return {.id = info_.volume, .size_bytes = info_.size_bytes};
   }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {

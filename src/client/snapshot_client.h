@@ -20,7 +20,7 @@ struct SnapshotInfo {
 };
 
 // Requests that would change it fail with kInvalidArgument, and all requests fail with kNotFound
-// once it has been deleted. VolumeInfo::owner is its sequence.
+// once it has been deleted.
 class OpenSnapshot : public AttachedVolume {
  public:
   virtual const SnapshotInfo& get_snapshot_info() const = 0;

@@ -44,7 +44,7 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   epoch_ = epoch;
   next_handover_time_ = {};
   primary_ = acquire_link(primary);
-  // A primary without a channel from this client would let another one attach.
+  // A primary without a channel from this client would count it as absent.
   primary_->probe_server();
   buddy_ = buddy == DiskId{} || buddy == primary ? nullptr : acquire_link(buddy);
 }
@@ -54,15 +54,12 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
   update(epoch, primary, other_member == nullptr ? DiskId{} : other_member->get_disk());
 }
 
-void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
-                                   uint64_t attach_generation, uint64_t connection_number) {
+void VolumeRoute::request_handover(bool is_refusing, Duration request_age, bool has_views) {
   const MonotonicTime now = context_.runtime.get_time();
-  // An operator's command has no generation, and its host need not reach the servers.
-  if (request_age >= kMaxDetectionTime && attach_generation != 0) report_unreachable_members(now);
+  // An operator's command has no view, and its host need not reach the servers.
+  if (request_age >= kMaxDetectionTime && has_views) report_unreachable_members(now);
   ClientRequest request{.volume = volume_,
                         .epoch = epoch_,
-                        .attach_generation = attach_generation,
-                        .connection_number = connection_number,
                         .offset_bytes = static_cast<uint64_t>(request_age / 1ms),
                         .operation = Operation::kHandover};
   if (!is_usable(buddy_)) {

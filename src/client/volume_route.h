@@ -29,8 +29,7 @@ class VolumeRoute {
   // Tells the buddy if its link is better than the primary's, unless it was told recently. A
   // primary that `is_refusing` counts as blocked. A `request_age` of kMaxDetectionTime is reported
   // even without a better link.
-  void request_handover(bool is_refusing, Duration request_age, uint64_t attach_generation,
-                        uint64_t connection_number);
+  void request_handover(bool is_refusing, Duration request_age, bool has_views);
   // Asks the controller for the route, unless it was asked recently.
   void refresh(MonotonicTime now);
 

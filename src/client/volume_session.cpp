@@ -14,10 +14,8 @@ namespace {
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kSpaceRetryDelay = 500ms;
-// A background detach has no deadline: this client's keepalives would otherwise hold the volume.
-constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
-// How long an attach or a detach waits behind a request that awaits a repair. All later requests
-// wait too, so the rest of the stall bound covers one more attempt and the change itself.
+// How long a detach waits for a request that awaits a repair or spare space. The rest of the stall
+// bound covers one more attempt and the release of the attachment.
 constexpr Duration kRepairWaitTimeout = kStallBound - kMaxDetectionTime;
 
 bool is_data_unavailable(ReplyStatus status) {
@@ -44,6 +42,7 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
       active_list_(active_list),
       volume_(VolumeId{route.volume()}),
       name_(route.name()),
+      cluster_id_(route.cluster_id()),
       route_(std::in_place, context, volume_, *this),
       connection_number_(context.allocate_number()),
       flow_control_(context.flow_control),
@@ -53,46 +52,53 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
   apply_route(route);
 }
 
-void VolumeSession::start(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options,
-                          VolumeRequest request) {
-  start_reading(completions, options);
-  enqueue(std::move(request), std::min(context_.options.io_timeout, kMaxSetupTimeout));
+void VolumeSession::add_user(const SessionUser& user) {
+  ++user_count_;
+  if (!user.access) return;
+  ++view_count_;
+  is_data_client_ = true;
+  if (!user.is_unattached_reader() || reader_count_++ > 0) return;
+  is_announcement_due_ = true;
+  send_due_announcement();
 }
 
-void VolumeSession::submit(VolumeRequest request) {
-  const bool is_detach = request.operation == Operation::kDetach;
-  Result<> validity = validate_request(request);
-  // A closed attachment holds nothing, so its detach succeeds.
-  if (!validity && !(is_detach && is_closed())) request.error = std::move(validity.error());
-  if (!validity || (request.length_bytes == 0 && request.has_range())) {
-    return completions_->push(std::move(request));
-  }
-  idle_flag_ = request.flags & (kIdleFlag | kNoWriterFlag);
-  is_detaching_ = is_detach && !attach_.is_reader();
-  if (attach_.is_standby() && request.is_modification() && !std::exchange(is_taking_over_, true)) {
-    enqueue({.operation = Operation::kAttach, .data = attach_.encode_standby_claim()},
-            context_.options.io_timeout);
-  }
-  const bool is_setup = request.operation >= Operation::kInspect;
-  enqueue(std::move(request),
-          std::min(context_.options.io_timeout, is_setup ? kMaxSetupTimeout : kUnlimitedTimeout));
-}
-
-void VolumeSession::release() {
-  completions_ = nullptr;
-  on_reconnect_ = nullptr;
-  if (is_closed()) return;
+void VolumeSession::remove_user(SessionUser& user) {
   const Error error{ErrorCode::kCancelled, "the volume has been released"};
-  fail_all_requests(error);
-  if (!attach_.needs_detach()) return close(error);
-  is_detaching_ = true;
-  attach_.stop_reading();
-  enqueue({.operation = Operation::kDetach}, kUnlimitedTimeout);
+  fail_user_requests(&user, error);
+  if (user.access) --view_count_;
+  if (user.is_unattached_reader() && --reader_count_ == 0) {
+    fail_user_requests(nullptr, error);
+    withdraw_announcement();
+  }
+  if (--user_count_ == 0) return close(error);
+  // The user may have blocked other requests. Its owner may be about to destroy their views too.
+  if (!queue_.is_empty()) throttle_timer_->start(Duration::zero());
+}
+
+void VolumeSession::submit(SessionUser& user, VolumeRequest request) {
+  Result<> validity = validate_request(user, request);
+  if (!validity) request.error = std::move(validity.error());
+  if (!validity || (request.length_bytes == 0 && request.has_range()))
+    return user.completions.push(std::move(request));
+  if (request.change) {
+    request.change->set_id(context_.runtime.generate_random() | 1);
+    request.change->set_volume_name(name_);
+    is_data_client_ |= request.change->has_open_name() || request.change->has_open_token();
+  }
+  request.user = &user;
+  ++user.request_count;
+  enqueue(std::move(request));
+}
+
+void VolumeSession::detach_user(SessionUser& user, AttachedVolume::Callback<void> callback) {
+  if (!user.detach_time) user.detach_time = context_.runtime.get_time();
+  user.detaches.push_back({.callback = std::move(callback)});
+  if (user.request_count == 0) user.completions.push_all(user.detaches);
 }
 
 void VolumeSession::close(Error error) {
   if (is_closed()) return;
-  fail_all_requests(error);
+  while (!queue_.is_empty()) fail_request(queue_.get_oldest(), error);
   close_reason_ = std::move(error);
   route_.reset();
   start_ticks();
@@ -112,16 +118,22 @@ void VolumeSession::apply_route(const proto::Route& route) {
   start_ready_parts();
 }
 
-bool VolumeSession::handle_tick(MonotonicTime now) {
-  while (!queue_.is_empty() && queue_.get_oldest()->deadline <= now) {
-    ++context_.counters.timeout_count;
-    if (queue_.get_oldest()->operation == Operation::kAttach) {
-      fail_attach(make_timeout_error());
-    } else {
-      has_io_timed_out_ |= queue_.get_oldest()->has_range();
-      fail_request(queue_.get_oldest(), make_timeout_error());
+void VolumeSession::expire_requests(MonotonicTime now) {
+  RequestList& requests = queue_.get_admitted_requests();
+  for (auto request = requests.begin(); request != requests.end();) {
+    if (request->deadline > now) {
+      ++request;
+      continue;
     }
+    ++context_.counters.timeout_count;
+    has_io_timed_out_ |= request->has_range();
+    fail_request(request, make_timeout_error());
+    request = requests.begin();  // The failure may have admitted another.
   }
+}
+
+bool VolumeSession::handle_tick(MonotonicTime now) {
+  expire_requests(now);
   send_due_announcement();
   if (!route_ || queue_.is_empty()) return false;
   for (RequestPart& part : parts_) flow_control_.release_overdue_attempt(part, now);
@@ -160,15 +172,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     stalled_tick_count_ = 0;
     has_io_timed_out_ = false;
   }
-  attach_.record_owner(part->operation, reply);
-  if (part->operation == Operation::kInspect &&
-      (reply.status == ReplyStatus::kOk || is_final(reply.status))) {
-    is_announcement_due_ = false;
-  }
-  if (reply.status != ReplyStatus::kOk) {
-    attach_.record_writer_wait(reply.status, part->request->submit_time,
-                               context_.runtime.get_time());
-  }
+  if (reply.epoch == route_->get_epoch()) read_count_ = std::max(read_count_, reply.read_count);
   if (std::exchange(part->is_deferred, false)) {
     part->request->awaits_space = false;
     resumable_part_count_ = deferred_parts_.size();
@@ -177,32 +181,28 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (reply.status == ReplyStatus::kOk || is_data_unavailable(reply.status))
     flow_control_.handle_reply(*part, reply, context_.runtime.get_time());
   if (reply.status == ReplyStatus::kOk) {
-    handle_success(part, reply, std::move(payload));
+    handle_success(part, std::move(payload));
   } else if (is_final(reply.status)) {
-    handle_final_error(*part, reply.status);
+    handle_final_error(*part, reply.status, payload);
   } else if (Result<> validity = validate_range(*part->request); !validity) {
     fail_request(part->request, std::move(validity.error()));
-  } else if (must_abandon_request(part->request, reply.status)) {
+  } else if (reply.status == ReplyStatus::kWaitingForRepair && is_delaying_detach(*part->request)) {
     fail_request(part->request, make_reply_error(name_, *part, reply.status));
-  } else if (part->operation == Operation::kRequestClaim && is_writer_wait(reply.status) &&
-             queue_.has_blocked_control_request()) {
-    requeue_claim(part);
   } else if (reply.status == ReplyStatus::kWaitingForSpace) {
     defer_part(part);
   } else {
-    handle_refusal(*part, reply);
+    handle_refusal(*part, reply, payload);
   }
   start_ready_parts();
   send_due_announcement();
 }
 
-bool VolumeSession::must_abandon_request(RequestList::iterator request, ReplyStatus refusal) const {
-  if (is_abandoned(*request)) return true;
-  return refusal == ReplyStatus::kWaitingForRepair &&
-         queue_.blocks_attachment_change(request, context_.runtime.get_time() - kRepairWaitTimeout);
+bool VolumeSession::is_delaying_detach(const VolumeRequest& request) const {
+  return request.user != nullptr && request.user->detach_time &&
+         context_.runtime.get_time() >= *request.user->detach_time + kRepairWaitTimeout;
 }
 
-// After a timeout, a gateway detaches and its guest reconnects. A primary that cannot serve the
+// After a timeout, a gateway's guest reconnects. A primary that cannot serve the
 // data may still answer those requests.
 bool VolumeSession::measures_stall(const RequestPart& part) const {
   return !has_io_timed_out_ || part.request->has_range();
@@ -211,8 +211,7 @@ bool VolumeSession::measures_stall(const RequestPart& part) const {
 // A primary that is cut off from the controllers may not know that it is deposed, that its
 // configuration is committed, or that the volume has grown.
 bool VolumeSession::may_buddy_serve(ReplyStatus refusal) const {
-  return refusal == ReplyStatus::kNotPrimary ||
-         (is_data_unavailable(refusal) && attach_.is_attached());
+  return refusal == ReplyStatus::kNotPrimary || (is_data_unavailable(refusal) && is_data_client_);
 }
 
 void VolumeSession::handle_health_change() {
@@ -225,14 +224,15 @@ void VolumeSession::handle_health_change() {
                           !is_bug_seeded("stalled_client_asks_for_no_handover");
   request_age_ =
       std::min(request_age_, context_.runtime.get_time() - queue_.get_oldest()->submit_time);
-  route_->request_handover(is_refusing || is_stalled, request_age_, attach_.get_generation(),
-                           connection_number_);
+  route_->request_handover(is_refusing || is_stalled, request_age_, view_count_ > 0);
 }
 
 void VolumeSession::handle_link_change(ServerLink& link) {
   if (!route_ || &link != route_->get_primary()) return handle_health_change();
   if (link.is_ready()) {
     send_unsent_parts();
+    is_announcement_due_ = true;
+    send_due_announcement();
     return start_ready_parts();
   }
   abandon_all_attempts();
@@ -263,11 +263,13 @@ Result<> VolumeSession::validate_range(const VolumeRequest& request) const {
   return {};
 }
 
-Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
+Result<> VolumeSession::validate_request(const SessionUser& user,
+                                         const VolumeRequest& request) const {
+  if (user.close_reason) return tl::unexpected(*user.close_reason);
   if (close_reason_) return tl::unexpected(*close_reason_);
-  // A detach that has timed out may be repeated.
-  if (is_detaching_ && (request.operation != Operation::kDetach || !queue_.is_empty())) {
-    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is detaching", name_);
+  if (user.detach_time) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is {}", name_,
+                      user.request_count > 0 ? "detaching" : "detached");
   }
   RETURN_IF_ERROR(validate_range(request));
   if (request.operation == Operation::kBlockStatus && request.length_bytes == 0) {
@@ -276,11 +278,13 @@ Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
   return {};
 }
 
-void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
+void VolumeSession::enqueue(VolumeRequest request) {
+  const Duration io_timeout = context_.options.io_timeout;
+  const Duration timeout =
+      request.has_range() ? io_timeout : std::min(io_timeout, kMaxSetupTimeout);
   const MonotonicTime now = context_.runtime.get_time();
   request.deadline = compute_deadline(now, timeout, context_.options.get_submit_delay);
   request.submit_time = now;
-  if (attach_.is_reader()) request.flags |= kReaderFlag;
   queue_.push(std::move(request));
   start_ticks();
   start_ready_parts();
@@ -301,17 +305,11 @@ void VolumeSession::start_ready_parts() {
   if (is_resend_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   resume_deferred_parts();
   queue_.set_extended_admission(!deferred_parts_.empty());
-  while (queue_.has_ready_part() && can_add_part()) {
+  while (queue_.has_ready_part()) {
     const std::optional<size_t> index = find_sendable_request();
     if (!index) return;
     const MonotonicTime now = context_.runtime.get_time();
     const VolumeRequest& request = *queue_.get_ready_requests()[*index];
-    if (is_abandoned(request)) {
-      fail_request(queue_.get_ready_requests()[*index],
-                   {ErrorCode::kUnavailable,
-                    fmt::format("volume '{}': the write's connection has ended", name_)});
-      continue;
-    }
     RequestPart& part = parts_.emplace_back(
         queue_.take_ready_part(*index, flow_control_.get_part_bytes(request, now)));
     bytes_in_flight_ += part.get_transfer_bytes();
@@ -328,16 +326,13 @@ void VolumeSession::start_ready_parts() {
   }
 }
 
-// A small request overtakes large ones that wait for the bulk window. The volume's limits apply
-// only to I/O, so a control request overtakes what waits for them.
+// A control request overtakes all I/O, and a small request the large ones that wait for the bulk
+// window.
 std::optional<size_t> VolumeSession::find_sendable_request() {
   const auto& requests = queue_.get_ready_requests();
-  if (is_throttled()) {
-    const auto control = std::ranges::find_if(
-        requests, [](RequestList::iterator request) { return !request->has_range(); });
-    if (control == requests.end() || !check_window(**control)) return std::nullopt;
-    return control - requests.begin();
-  }
+  const auto control = std::ranges::find(requests, false, &VolumeRequest::has_range);
+  if (control != requests.end() && check_window(**control)) return control - requests.begin();
+  if (!can_add_part() || is_throttled()) return std::nullopt;
   const auto first = std::ranges::find(requests, false, &VolumeRequest::awaits_space);
   if (first != requests.end() && check_window(**first)) return first - requests.begin();
   const auto small = std::find_if(first, requests.end(), [](RequestList::iterator request) {
@@ -373,24 +368,28 @@ void VolumeSession::send_part(RequestPart& part) {
   flow_control_.add_attempt(part);
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
+  const VolumeRequest& request = *part.request;
+  const VolumeAccess access =
+      request.user == nullptr ? VolumeAccess() : request.user->access.value_or(VolumeAccess());
+  if (request.change) request.change->set_expected_version(table_version_);
   ClientRequest header{.request_id = part.request_id,
                        .volume = volume_,
                        .epoch = route_->get_epoch(),
+                       .generation = access.generation,
+                       .rollback_count = access.rollback_count,
                        .connection_number = connection_number_,
+                       .read_count = read_count_,
                        .offset_bytes = part.offset_bytes,
-                       .length_bytes = part.length_bytes + part.request->argument,
-                       .snapshots = part.request->snapshots,
+                       .length_bytes = part.length_bytes + request.argument,
+                       .snapshots = request.snapshots,
                        .operation = part.operation,
-                       .flags = part.request->flags};
-  attach_.authorize_request(header, part.request->submit_time);
-  if (part.operation == Operation::kAttach || part.operation == Operation::kRequestClaim) {
-    header.length_bytes += (part.send_time - part.request->submit_time) / 1ms;
-  }
+                       .flags = request.flags};
+  if (!request.has_range() && client_wait_.has_expired()) header.flags |= kWaitExpiredFlag;
   // Refused data would congest the links that the failover needs. No primary has epoch 0, so a
   // probe is answered with kNotPrimary or kWrongEpoch.
   part.is_probe = part.operation == Operation::kWrite && last_refusal_ == ReplyStatus::kNotPrimary;
   if (part.is_probe) {
-    header.operation = Operation::kInspect;
+    header.operation = Operation::kAnnounceReader;
     header.epoch = {};
   }
   primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
@@ -418,6 +417,7 @@ void VolumeSession::send_unsent_parts() {
 }
 
 void VolumeSession::resend_in_new_epoch() {
+  read_count_ = 0;
   for (RequestPart& part : parts_) part.refusal_count = 0;
   resumable_part_count_ = deferred_parts_.size();
   if (!is_bug_seeded("new_pair_inherits_backlog")) request_age_ = {};
@@ -425,21 +425,29 @@ void VolumeSession::resend_in_new_epoch() {
   if (primary != nullptr && !is_bug_seeded("new_pair_inherits_small_window"))
     flow_control_.handle_path_change(primary->get_round_trip());
   send_unsent_parts();
-  is_announcement_due_ = attach_.is_reader() || attach_.is_standby();
+  is_announcement_due_ = true;
   send_due_announcement();
 }
 
 void VolumeSession::send_due_announcement() {
-  if (is_announcement_due_) announce_client();
+  if (is_announcement_due_) announce_readers();
 }
 
-void VolumeSession::announce_client() {
-  if (route_ && !is_detaching_ && queue_.is_empty() &&
-      (is_announcement_due_ || attach_.needs_announcement())) {
-    // A later request cannot time out before this one.
-    enqueue({.operation = Operation::kInspect, .flags = idle_flag_},
-            std::min(context_.options.io_timeout, kMaxSetupTimeout));
-  }
+void VolumeSession::announce_readers() {
+  if (route_ && reader_count_ > 0 && !std::exchange(is_announcing_, true))
+    enqueue({.operation = Operation::kAnnounceReader, .flags = kReaderFlag});
+}
+
+// If this is lost, the primary only reports an unreachable client for a resize.
+void VolumeSession::withdraw_announcement() {
+  ServerLink* primary = route_ ? route_->get_primary() : nullptr;
+  if (primary == nullptr || !primary->is_ready()) return;
+  const ClientRequest request{.request_id = context_.allocate_number(),
+                              .volume = volume_,
+                              .epoch = route_->get_epoch(),
+                              .operation = Operation::kAnnounceReader};
+  primary->send_request(request, {}, *this);
+  primary->cancel_request(request.request_id);
 }
 
 void VolumeSession::reset_backoff(RequestPart& served_part) {
@@ -455,11 +463,8 @@ void VolumeSession::reset_backoff(RequestPart& served_part) {
   }
 }
 
-void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
+void VolumeSession::handle_success(PartIterator part, Buffer payload) {
   reset_backoff(*part);
-  if (part->operation == Operation::kDetach && attach_.handle_detach_success(reply)) {
-    return send_part(*part);
-  }
   const auto request = part->request;
   if (!part->store_reply_payload(std::move(payload))) {
     return fail_request(request, {ErrorCode::kProtocolViolation,
@@ -470,27 +475,35 @@ void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, 
   --request->unfinished_part_count;
   if (!request->is_finished()) return;
 
-  const Operation operation = request->operation;
-  if (operation == Operation::kAttach) attach_.handle_attach_success(reply, request->data.span());
+  if (request->operation == Operation::kAnnounceReader) is_announcement_due_ = false;
+  if (request->change) record_table_version(request->data);
   finish_request(request);
-  if (operation == Operation::kDetach && is_detaching_) {
-    close({ErrorCode::kFailedPrecondition, fmt::format("volume '{}' is detached", name_)});
-  }
 }
 
-void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) {
+bool VolumeSession::record_table_version(const Buffer& payload) {
+  const Result<proto::AttachmentResult> result = decode_attachment_result(payload);
+  if (!result || result->table().version() == table_version_) return false;
+  table_version_ = result->table().version();
+  return true;
+}
+
+void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply,
+                                   const Buffer& payload) {
+  // The primary serves the volume, and expects these at once.
+  if (reply.status == ReplyStatus::kReadCountOutdated ||
+      (reply.status == ReplyStatus::kVersionMismatch && record_table_version(payload))) {
+    reset_backoff(part);
+    return send_part(part);
+  }
   ++context_.counters.refusal_count;
   ++part.refusal_count;
   last_refusal_ = reply.status;
   if (part.is_probe && reply.status == ReplyStatus::kWrongEpoch) return send_part(part);
-  if (reply.status == ReplyStatus::kWaitingForRepair) queue_.let_claims_overtake(part.request);
   const MonotonicTime now = context_.runtime.get_time();
-  if (reply.status == ReplyStatus::kWaitingForWriter && now >= next_contest_report_time_) {
+  if (reply.status == ReplyStatus::kWaitingForClient) client_wait_.record_refusal(now);
+  if (reply.status == ReplyStatus::kWaitingForClient && now >= next_contest_report_time_) {
     next_contest_report_time_ = now + kClientPresenceTimeout / 3;
     context_.directory->report_contested_volume(volume_);
-  }
-  if (part.operation == Operation::kAttach && attach_.handle_attach_refusal(reply)) {
-    return send_part(part);
   }
   if (reply.status == ReplyStatus::kSuperseded && part.connection_number < connection_number_) {
     return send_part(part);
@@ -502,7 +515,6 @@ void VolumeSession::defer_part(PartIterator part) {
   ++context_.counters.refusal_count;
   reset_backoff(*part);
   part->is_deferred = part->request->awaits_space = true;
-  queue_.let_claims_overtake(part->request);
   bytes_in_flight_ -= part->get_transfer_bytes();
   deferred_parts_.push_back(*part);
   parts_.erase(part);
@@ -513,11 +525,8 @@ void VolumeSession::check_deferred_parts(MonotonicTime now) {
   if (deferred_parts_.empty() || now < next_resume_time_) return;
   next_resume_time_ = now + kSpaceRetryDelay;
   resumable_part_count_ = std::max<size_t>(resumable_part_count_, 1);
-  const bool has_blocked_request = queue_.has_blocked_control_request();
-  const auto must_fail = [&](const RequestPart& part) {
-    return is_abandoned(*part.request) ||
-           (has_blocked_request &&
-            queue_.blocks_attachment_change(part.request, now - kRepairWaitTimeout));
+  const auto must_fail = [this](const RequestPart& part) {
+    return is_delaying_detach(*part.request);
   };
   for (auto part = std::ranges::find_if(deferred_parts_, must_fail); part != deferred_parts_.end();
        part = std::ranges::find_if(deferred_parts_, must_fail)) {
@@ -536,25 +545,19 @@ void VolumeSession::resume_deferred_parts() {
   }
 }
 
-// The primary delays a claim to give the last writer time to resume. After a gateway restart, that
-// writer's requests may be queued behind the claim.
-void VolumeSession::requeue_claim(PartIterator part) {
-  RequestList removed;
-  queue_.remove(part->request, removed);
-  bytes_in_flight_ -= part->get_transfer_bytes();
-  parts_.erase(part);
-  removed.front().unfinished_part_count = 0;
-  queue_.push(std::move(removed.front()));
-}
-
-void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {
+void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status,
+                                       const Buffer& payload) {
   Error error = make_reply_error(name_, part, status);
-  // The primary still counts the standby as a user, so the session must stay able to detach.
-  if (part.operation == Operation::kAttach && attach_.is_standby()) return fail_attach(error);
-  const bool is_lost = status == ReplyStatus::kFenced || part.operation == Operation::kAttach ||
-                       part.operation == Operation::kDetach;
-  if (is_lost && !attach_.is_reader()) return close(std::move(error));
-  fail_request(part.request, std::move(error));
+  if (part.operation == Operation::kReserve && !payload.empty()) {
+    const std::string_view text(reinterpret_cast<const char*>(payload.data()), payload.size());
+    error.message = fmt::format("volume '{}' {}", name_, text);
+  }
+  if (part.operation == Operation::kAnnounceReader) is_announcement_due_ = false;
+  SessionUser* user = part.request->user;
+  if (status != ReplyStatus::kFenced || user == nullptr || !user->access)
+    return fail_request(part.request, std::move(error));
+  user->close_reason = error;
+  fail_user_requests(user, error);
 }
 
 void VolumeSession::schedule_retry() {
@@ -574,7 +577,6 @@ void VolumeSession::abandon_attempt(RequestPart& part) {
   route_->get_primary()->cancel_request(part.request_id);
   finish_attempt(part);
   connection_number_ = context_.allocate_number();
-  if (part.operation == Operation::kAttach) attach_.record_unknown_outcome();
 }
 
 void VolumeSession::abandon_all_attempts() {
@@ -586,10 +588,24 @@ void VolumeSession::abandon_all_attempts() {
   last_refusal_ = ReplyStatus::kOk;
 }
 
+// All of `finished` have the same user.
+void VolumeSession::complete_requests(RequestList& finished) {
+  if (finished.empty()) return;
+  SessionUser* user = finished.front().user;
+  if (user == nullptr) {
+    is_announcing_ = false;
+    return;
+  }
+  user->request_count -= finished.size();
+  if (user->request_count == 0) finished.splice(finished.end(), user->detaches);
+  user->completions.push_all(finished);
+}
+
 void VolumeSession::finish_request(RequestList::iterator request) {
+  if (!request->has_range() && request->blocker_count == 0) client_wait_ = {};
   RequestList finished;
   queue_.remove(request, finished);
-  if (completions_ != nullptr) completions_->push_all(finished);
+  complete_requests(finished);
   if (queue_.is_empty()) unlink();
   if (active_list_.empty()) context_.session_timer->stop();
 }
@@ -607,16 +623,16 @@ void VolumeSession::fail_request(RequestList::iterator request, Error error) {
   finish_request(request);
 }
 
-void VolumeSession::fail_all_requests(const Error& error) {
-  while (!queue_.is_empty()) fail_request(queue_.get_oldest(), error);
-}
-
-// The writes that follow a standby's attach must not be sent without it. A detach is still due.
-void VolumeSession::fail_attach(const Error& error) {
-  is_taking_over_ = false;
-  while (!queue_.is_empty() && queue_.get_oldest()->operation != Operation::kDetach) {
-    fail_request(queue_.get_oldest(), error);
+void VolumeSession::fail_user_requests(SessionUser* user, const Error& error) {
+  RequestList waiting;
+  queue_.remove_waiting_requests(user, waiting);
+  RequestList& admitted = queue_.get_admitted_requests();
+  for (auto next = admitted.begin(); next != admitted.end();) {
+    const auto request = next++;
+    if (request->user == user) fail_request(request, error);
   }
+  for (VolumeRequest& request : waiting) request.error = error;
+  complete_requests(waiting);
 }
 
 Error VolumeSession::make_timeout_error() const {

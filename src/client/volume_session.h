@@ -12,8 +12,8 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "client/attach_state.h"
 #include "client/client_context.h"
+#include "client/client_wait.h"
 #include "client/completion_queue.h"
 #include "client/flow_control.h"
 #include "client/request_queue.h"
@@ -21,6 +21,21 @@
 #include "client/volume_throttle.h"
 
 namespace buddy {
+
+// A handle's part of its session.
+struct SessionUser {
+  explicit SessionUser(Runtime& runtime, std::optional<VolumeAccess> view_access = {})
+      : access(view_access), completions(runtime, run_callback) {}
+
+  bool is_unattached_reader() const { return access && access->generation == 0; }
+
+  const std::optional<VolumeAccess> access;  // Only a view has one.
+  CompletionQueue<VolumeRequest> completions;
+  size_t request_count = 0;  // In the session's queue.
+  std::optional<Error> close_reason;
+  std::optional<MonotonicTime> detach_time;
+  RequestList detaches;  // They finish once request_count is 0.
+};
 
 class VolumeSession final : public ServerLink::User,
                             public boost::intrusive::list_base_hook<
@@ -32,24 +47,13 @@ class VolumeSession final : public ServerLink::User,
 
   VolumeSession(ClientContext& context, ActiveList& active_list, const proto::Route& route);
 
-  // Submits the first request: an attach, or a control operation that needs none. Finished requests
-  // go to `completions` until release().
-  void start(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options,
-             VolumeRequest request);
+  void add_user(const SessionUser& user);
+  // Drops the user's requests. The session closes with its last user.
+  void remove_user(SessionUser& user);
+  void submit(SessionUser& user, VolumeRequest request);
+  // Refuses the user's later requests, and calls `callback` once the earlier ones have finished.
+  void detach_user(SessionUser& user, AttachedVolume::Callback<void> callback);
   void set_reconnect_handler(std::function<void()> handler) { on_reconnect_ = std::move(handler); }
-  // Instead of start(), for a reader, or for requests that name a snapshot.
-  void start_reading(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options) {
-    completions_ = &completions;
-    attach_ = AttachState(options);
-  }
-  void submit(VolumeRequest request);
-  // See OpenVolume.
-  void abandon_writes() { abandon_time_ = context_.runtime.get_time(); }
-  void set_moved_owner(uint64_t owner, bool is_standby) {
-    attach_.set_moved_owner(owner, is_standby);
-  }
-  // Drops the requests without their callbacks, and detaches in the background.
-  void release();
   // Fails the current and all later requests, and stops using the network.
   void close(Error error);
 
@@ -58,30 +62,22 @@ class VolumeSession final : public ServerLink::User,
   void probe_primary() {
     if (route_ && route_->get_primary() != nullptr) route_->get_primary()->probe_server();
   }
-  // Tells the primary of an idle standby or reader, whose client the log does not record. The
-  // reply, or that of the buddy, reveals a newer epoch.
-  void announce_client();
+  // Tells the primary of the readers without attachments, which the log does not record. The reply,
+  // or that of the buddy, reveals a newer epoch.
+  void announce_readers();
   // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
 
   VolumeInfo get_info() const {
     return {volume_,
+            cluster_id_,
             size_bytes_,
             is_closed(),
-            attach_.get_owner(),
             throttle_.get_operations_per_second(),
             throttle_.get_bytes_per_second()};
   }
   const std::string& get_name() const { return name_; }
-  uint64_t get_generation() const { return attach_.get_generation(); }
-  uint32_t get_idle_flags() const { return idle_flag_; }
   bool is_closed() const { return close_reason_.has_value(); }
-  bool is_detaching() const { return is_detaching_; }
-  // Whether a detach still waits for earlier requests.
-  bool is_draining() {
-    return is_detaching_ && !queue_.is_empty() &&
-           queue_.get_oldest()->operation != Operation::kDetach;
-  }
 
  private:
   using PartIterator = std::vector<RequestPart>::iterator;
@@ -93,31 +89,31 @@ class VolumeSession final : public ServerLink::User,
 
   void update_size(const proto::Route& route);
   Result<> validate_range(const VolumeRequest& request) const;
-  Result<> validate_request(const VolumeRequest& request) const;
-  void enqueue(VolumeRequest request, Duration timeout);
+  Result<> validate_request(const SessionUser& user, const VolumeRequest& request) const;
+  void enqueue(VolumeRequest request);
   void start_ticks();
   void start_ready_parts();
   bool can_add_part() const;
   std::optional<size_t> find_sendable_request();
   bool check_window(const VolumeRequest& request);
   bool is_throttled();
-  bool is_abandoned(const VolumeRequest& request) const {
-    return request.is_modification() && request.submit_time <= abandon_time_;
-  }
   void send_part(RequestPart& part);
   void send_unsent_parts();
   void resend_in_new_epoch();
   void send_due_announcement();
+  void withdraw_announcement();
 
   void reset_backoff(RequestPart& served_part);
-  void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
-  void handle_refusal(RequestPart& part, const ClientReply& reply);
+  void handle_success(PartIterator part, Buffer payload);
+  void handle_refusal(RequestPart& part, const ClientReply& reply, const Buffer& payload);
+  // Returns whether the version in `payload` is another than the known one.
+  bool record_table_version(const Buffer& payload);
   void defer_part(PartIterator part);
   void check_deferred_parts(MonotonicTime now);
   void resume_deferred_parts();
-  void requeue_claim(PartIterator part);
-  bool must_abandon_request(RequestList::iterator request, ReplyStatus refusal) const;
-  void handle_final_error(const RequestPart& part, ReplyStatus status);
+  // Whether a detach has waited too long for `request`.
+  bool is_delaying_detach(const VolumeRequest& request) const;
+  void handle_final_error(const RequestPart& part, ReplyStatus status, const Buffer& payload);
   void schedule_retry();
   bool measures_stall(const RequestPart& part) const;
   bool may_buddy_serve(ReplyStatus refusal) const;
@@ -127,36 +123,38 @@ class VolumeSession final : public ServerLink::User,
   void abandon_all_attempts();
   void finish_request(RequestList::iterator request);
   void fail_request(RequestList::iterator request, Error error);
-  void fail_all_requests(const Error& error);
-  void fail_attach(const Error& error);
+  void fail_user_requests(SessionUser* user, const Error& error);
+  void complete_requests(RequestList& finished);
+  void expire_requests(MonotonicTime now);
   Error make_timeout_error() const;
 
   ClientContext& context_;
   ActiveList& active_list_;
   const VolumeId volume_;
   const std::string name_;
+  const uint64_t cluster_id_;
   uint64_t size_bytes_ = 0;
   // Of the last route with size_bytes_. Empty while only the primary has announced that size.
   std::optional<Epoch> size_epoch_;
   // Empty once closed.
   std::optional<VolumeRoute> route_;
   std::optional<Error> close_reason_;
-  CompletionQueue<VolumeRequest>* completions_ = nullptr;
 
+  size_t user_count_ = 0;
+  size_t view_count_ = 0;
+  size_t reader_count_ = 0;  // Of the views without an attachment.
+  // It has opened the volume for I/O, unlike an operator's command.
+  bool is_data_client_ = false;
+  // This epoch's primary may not know of those readers.
+  bool is_announcement_due_ = false;
+  bool is_announcing_ = false;
   std::function<void()> on_reconnect_;
 
-  AttachState attach_;
-  MonotonicTime next_contest_report_time_{};
   uint64_t connection_number_;
-  // A standby has queued the attach that precedes its first write.
-  bool is_taking_over_ = false;
-  MonotonicTime abandon_time_ = MonotonicTime::min();
-  bool is_detaching_ = false;
-  // This epoch's primary may not know the standby or reader. A reader may have been fenced without
-  // noticing, so this applies to one that is the holder too.
-  bool is_announcement_due_ = false;
-  // The latest submitted request's kIdleFlag and kNoWriterFlag, which a new primary must learn too.
-  uint32_t idle_flag_ = 0;
+  uint64_t read_count_ = 0;     // The highest of this epoch's replies.
+  uint64_t table_version_ = 0;  // The latest known one, which the next change expects.
+  ClientWait client_wait_;      // Of the oldest control request.
+  MonotonicTime next_contest_report_time_{};
 
   RequestQueue queue_;
   // The parts in flight: sent, or waiting for the link, flow_control_ or retry_timer_.

@@ -19,22 +19,15 @@ enum class RollbackOutcome : uint64_t {
   kTimedOut = 4,
 };
 
-// The client that may use a volume. A detached volume has the client 0.
-struct Attachment {
-  uint64_t generation = 0;
-  ClientId client{};
-  // Opaque to the store. See AttachFence.
-  uint64_t owner = 0;
-  uint64_t last_owner = 0;
-  uint32_t handover_seconds = 0;
-  uint32_t permit_count = 0;
+// Who may use a volume. Each attach entry of its log replaces the whole state.
+struct AttachmentState {
+  std::string table;  // See encode_table. Opaque to the store.
   // The number under which the volume is reserved for a deletion or a rollback, or 0.
   uint64_t reservation = 0;
   RollbackOutcome rollback_outcome{};  // Of that reservation.
-  // The NBD sessions that may read or write, or have been fenced. See ClientTable.
-  std::string client_records;
+  Sequence rollback_snapshot = 0;      // Of the rollback that has begun and not ended, or 0.
 
-  bool operator==(const Attachment&) const = default;
+  bool operator==(const AttachmentState&) const = default;
 };
 
 }  // namespace buddy

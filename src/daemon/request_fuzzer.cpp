@@ -154,7 +154,7 @@ class RequestSender {
       channel->send_message(FrameType::kRouteRequest, request);
   }
 
-  // The fencing values are relative to the last reply's, so that most requests pass the fence.
+  // The fencing values are relative to the last replies', so that most requests pass the checks.
   void send_client_request() {
     const auto consume_change = [this] {
       return input_.ConsumeIntegral<uint8_t>() < 224 ? 0 : consume_number(input_);
@@ -163,17 +163,24 @@ class RequestSender {
         .request_id = ++request_count_,
         .volume = VolumeId{to_integer(volume_) + consume_change()},
         .epoch = Epoch{to_integer(last_reply_.epoch) + consume_change()},
-        .attach_generation = last_reply_.attach_generation + consume_change(),
-        .owner = last_reply_.owner + consume_change(),
+        .generation = last_result_.attachment().generation() + consume_change(),
+        .rollback_count = last_result_.table().rollback_count() + consume_change(),
         .connection_number = consume_change(),
+        .read_count = last_reply_.read_count + consume_change(),
         .offset_bytes = consume_number(input_),
         .length_bytes = consume_number(input_),
         .snapshots = {consume_change(), consume_change()},
-        .operation = static_cast<Operation>(input_.ConsumeIntegralInRange(0, 15)),
+        .operation = static_cast<Operation>(input_.ConsumeIntegralInRange(0, 10)),
         .flags = input_.ConsumeIntegral<uint8_t>()};
+    if (request.operation == Operation::kChangeAttachments && input_.ConsumeBool()) {
+      proto::AttachmentChange change;
+      add_random_fields(input_, change, /*max_count=*/2);
+      change.set_expected_version(last_result_.table().version() + consume_change());
+      const std::string encoded = change.SerializeAsString();
+      return servers_[0]->send(request, Buffer::copy_from(std::as_bytes(std::span(encoded))));
+    }
     std::vector<uint64_t> words(input_.ConsumeIntegralInRange<size_t>(0, kMaxPayloadWordCount));
-    for (uint64_t& word : words)
-      word = consume_number(input_) + (input_.ConsumeBool() ? last_reply_.owner : 0);
+    for (uint64_t& word : words) word = consume_number(input_);
     size_t payload_bytes = words.size() * sizeof(uint64_t);
     if (request.operation == Operation::kWrite && request.length_bytes <= 2 * kMaxRequestBytes) {
       payload_bytes = request.length_bytes;
@@ -189,6 +196,7 @@ class RequestSender {
   SimulatedHost& host_ = world_.add_host("sender");
   VolumeId volume_{};
   ClientReply last_reply_;
+  proto::AttachmentResult last_result_;
   uint64_t request_count_ = 0;
   std::vector<std::unique_ptr<Channel>> servers_;
   std::vector<std::unique_ptr<Channel>> controllers_;

@@ -12,6 +12,7 @@ namespace buddy::api {
 namespace {
 
 constexpr std::chrono::milliseconds kMaxIoTimeout = std::chrono::days(365);
+constexpr std::chrono::hours kMaxHandoverTimeout = 24h;
 
 // Shared, because a callback may destroy its volume.
 using CallbackCount = std::shared_ptr<std::atomic<uint64_t>>;
@@ -216,17 +217,16 @@ std::vector<std::string> Client::list_volumes() {
 }
 
 void Client::allow_handover(const std::string& name, std::chrono::seconds timeout) {
-  // This client may be the holder, and has only one session per volume.
-  std::unique_ptr<buddy::Client> client;
-  const auto allow = [&](auto callback) {
-    client = create_client(thread_->get_loop(), thread_->get_options());
-    client->control_attachment(name, {AttachmentCommand::Kind::kAllowHandover, timeout},
-                               [&client, callback](Result<AttachmentStatus> status) {
-                                 client.reset();
-                                 callback(std::move(status));
-                               });
-  };
-  thread_->call_and_wait<AttachmentStatus>(allow);
+  if (timeout < 1s || timeout > kMaxHandoverTimeout) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("the handover timeout is {} s, expected 1 s to {} h", timeout.count(),
+                            kMaxHandoverTimeout.count()));
+  }
+  proto::AttachmentChange change;
+  change.mutable_allow_handover()->set_timeout_seconds(timeout.count());
+  thread_->call_and_wait<proto::AttachmentResult>([&](auto callback) {
+    thread_->get_client().change_attachments(name, change, std::move(callback));
+  });
 }
 
 void Client::create_volume(const std::string& name, uint64_t size_bytes) {

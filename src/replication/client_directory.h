@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string>
-
 #include "rpc/client_messages.h"
 
 namespace buddy {
@@ -30,8 +28,6 @@ class ClientDirectory {
   // Confirmed once the client has echoed a padded probe at or after `start_time`, which proves both
   // directions. With `accepts_write`, any frame of at least a block suffices.
   virtual ClientPath probe_path(ClientId client, MonotonicTime start_time, bool accepts_write) = 0;
-  // One line. A client without a channel is described by its identifier.
-  virtual std::string describe_client(ClientId client) const = 0;
   virtual void send_notice(ClientId client, const ReconnectNotice& notice) = 0;
   // Whether the notice that was sent at `send_time` has arrived. If unknown, probes its channel.
   virtual bool confirm_notice(ClientId client, MonotonicTime send_time) = 0;

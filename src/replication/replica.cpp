@@ -286,7 +286,7 @@ void Replica::handle_directive(const proto::Directive& directive) {
 }
 
 void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
-                             Attachment attachment, std::vector<LogEntry> tail) {
+                             AttachmentState attachment, std::vector<LogEntry> tail) {
   if (auto* buddy = find_role<BuddyLog>(*link, prepare.epoch))
     return buddy->handle_repeated_prepare();
   if (waiting_prepare_ && waiting_prepare_->header.epoch > prepare.epoch) return;

@@ -51,8 +51,8 @@ class Replica {
   void handle_directive(const proto::Directive& directive);
 
   // From a peer.
-  void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare, Attachment attachment,
-                      std::vector<LogEntry> tail);
+  void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
+                      AttachmentState attachment, std::vector<LogEntry> tail);
   void handle_forwarded_view(PeerLink& link, const proto::VolumeView& message);
   void handle_append(PeerLink& link, const Append& append, LogEntry entry);
   void handle_prepare_reply(PeerLink& link, const PrepareReply& reply, const Buffer& payload);
@@ -68,7 +68,7 @@ class Replica {
   struct ReceivedPrepare {
     std::shared_ptr<PeerLink> link;
     Prepare header;
-    Attachment attachment;
+    AttachmentState attachment;
     SnapshotList snapshots;
     std::vector<LogEntry> tail;
   };

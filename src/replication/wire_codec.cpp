@@ -5,7 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "rpc/client_record.h"
+#include "attachment/attachment_table.h"
 
 namespace buddy {
 namespace {
@@ -28,35 +28,24 @@ std::optional<Buffer> consume_blocks(const Buffer& payload, ByteSpan& remainder,
   return data;
 }
 
-Buffer encode_attachment(const Attachment& attachment) {
-  const ByteSpan records = std::as_bytes(std::span(attachment.client_records));
-  const AttachmentHeader header{
-      attachment.generation,  attachment.client,           attachment.owner,
-      attachment.last_owner,  attachment.handover_seconds, attachment.permit_count,
-      attachment.reservation, attachment.rollback_outcome, records.size() / sizeof(ClientRecord)};
-  Buffer payload = Buffer::allocate(sizeof(header) + records.size());
-  copy_bytes(records, copy_bytes(encode_struct(header), payload.data()));
+Buffer encode_attachment(const AttachmentState& attachment) {
+  const ByteSpan table = std::as_bytes(std::span(attachment.table));
+  const AttachmentHeader header{attachment.reservation, attachment.rollback_outcome,
+                                attachment.rollback_snapshot, table.size()};
+  Buffer payload = Buffer::allocate(sizeof(header) + table.size());
+  copy_bytes(table, copy_bytes(encode_struct(header), payload.data()));
   return payload;
 }
 
-std::optional<Attachment> consume_attachment(ByteSpan& remainder) {
+std::optional<AttachmentState> consume_attachment(ByteSpan& remainder) {
   AttachmentHeader header;
-  if (!consume_struct(remainder, header) ||
-      header.client_record_count >
-          std::min(kMaxClientRecords, remainder.size() / sizeof(ClientRecord))) {
+  if (!consume_struct(remainder, header) || header.table_bytes > remainder.size())
     return std::nullopt;
-  }
-  const ByteSpan records = remainder.first(header.client_record_count * sizeof(ClientRecord));
-  remainder = remainder.subspan(records.size());
-  return Attachment{header.generation,
-                    header.client,
-                    header.owner,
-                    header.last_owner,
-                    header.handover_seconds,
-                    header.permit_count,
-                    header.reservation,
-                    header.rollback_outcome,
-                    std::string(reinterpret_cast<const char*>(records.data()), records.size())};
+  std::string table(reinterpret_cast<const char*>(remainder.data()), header.table_bytes);
+  remainder = remainder.subspan(table.size());
+  if (!decode_table(table)) return std::nullopt;
+  return AttachmentState{std::move(table), header.reservation, header.rollback_outcome,
+                         header.rollback_snapshot};
 }
 
 // The tail follows `prefix`.
@@ -64,7 +53,7 @@ Buffer encode_entries(ByteSpan prefix, const std::deque<LogEntry>& tail) {
   size_t size_bytes = prefix.size() + tail.size() * sizeof(EntryHeader) + count_data_bytes(tail);
   for (const LogEntry& entry : tail) {
     if (entry.kind != EntryKind::kAttach) continue;
-    size_bytes += sizeof(AttachmentHeader) + entry.attachment.client_records.size();
+    size_bytes += sizeof(AttachmentHeader) + entry.attachment.table.size();
   }
   Buffer payload = Buffer::allocate(size_bytes);
   std::byte* cursor = copy_bytes(prefix, payload.data());
@@ -81,7 +70,7 @@ std::optional<Buffer> consume_entry_payload(const EntryHeader& header, const Buf
     const bool has_data = header.kind == to_integer(EntryKind::kWrite);
     return consume_blocks(payload, remainder, has_data ? header.block_count : 0);
   }
-  const std::optional<Attachment> attachment = consume_attachment(remainder);
+  const std::optional<AttachmentState> attachment = consume_attachment(remainder);
   return attachment ? std::optional(encode_attachment(*attachment)) : std::nullopt;
 }
 
@@ -98,7 +87,7 @@ Buffer encode_entry_payload(const LogEntry& entry) {
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
   if (header.kind == to_integer(EntryKind::kAttach)) {
     ByteSpan bytes = data.span();
-    std::optional<Attachment> attachment = consume_attachment(bytes);
+    std::optional<AttachmentState> attachment = consume_attachment(bytes);
     if (!attachment || !bytes.empty()) return std::nullopt;
     return LogEntry{.sequence = header.sequence,
                     .kind = EntryKind::kAttach,
@@ -153,14 +142,14 @@ std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence
   return tail;
 }
 
-Buffer encode_prepare_payload(const Attachment& attachment, const std::deque<LogEntry>& tail) {
+Buffer encode_prepare_payload(const AttachmentState& attachment, const std::deque<LogEntry>& tail) {
   return encode_entries(encode_attachment(attachment).span(), tail);
 }
 
 std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload,
                                                      Sequence start_sequence) {
   ByteSpan remainder = payload.span();
-  std::optional<Attachment> attachment = consume_attachment(remainder);
+  std::optional<AttachmentState> attachment = consume_attachment(remainder);
   if (!attachment) return std::nullopt;
   auto tail = decode_tail(payload.slice(payload.size() - remainder.size(), remainder.size()),
                           start_sequence);

@@ -24,11 +24,11 @@ Buffer encode_tail(const std::deque<LogEntry>& tail);
 std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence);
 
 struct PreparePayload {
-  Attachment attachment;
+  AttachmentState attachment;
   std::vector<LogEntry> tail;
 };
 
-Buffer encode_prepare_payload(const Attachment& attachment, const std::deque<LogEntry>& tail);
+Buffer encode_prepare_payload(const AttachmentState& attachment, const std::deque<LogEntry>& tail);
 std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload,
                                                      Sequence start_sequence);
 

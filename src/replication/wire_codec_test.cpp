@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "rpc/client_record.h"
+#include "attachment/attachment_table.h"
 
 namespace buddy {
 namespace {
@@ -15,16 +15,10 @@ Buffer make_blocks(uint64_t block_count, int value) {
   return data;
 }
 
-Attachment make_attachment() {
-  return {4,
-          ClientId{5},
-          6,
-          7,
-          8,
-          9,
-          10,
-          RollbackOutcome::kPartial,
-          std::string(2 * sizeof(ClientRecord), 'r')};
+AttachmentState make_attachment() {
+  proto::AttachmentTable table;
+  table.set_version(4);
+  return {encode_table(table), 10, RollbackOutcome::kPartial, 6};
 }
 
 std::deque<LogEntry> make_tail() {
@@ -49,6 +43,10 @@ TEST(WireCodecTest, PrepareHasTheAttachmentAndTheTail) {
   EXPECT_EQ(decoded.tail.size(), 3U);
   EXPECT_TRUE(decode_prepare_payload(encode_prepare_payload({}, {}), 7));
   EXPECT_FALSE(decode_prepare_payload(payload.slice(0, sizeof(AttachmentHeader) + 1), 7));
+}
+
+TEST(WireCodecTest, RejectsAnInvalidTable) {
+  EXPECT_FALSE(decode_prepare_payload(encode_prepare_payload({.table = "\xff"}, {}), 7));
 }
 
 TEST(WireCodecTest, RejectsATailThatIsTruncatedOrNotConsecutive) {

@@ -68,20 +68,15 @@ struct EntryHeader {
   uint64_t block_count = 0;
 };
 
-// An Attachment is encoded as this, followed by its client_records.
+// An AttachmentState is encoded as this, followed by its table.
 struct AttachmentHeader {
-  uint64_t generation = 0;
-  ClientId client{};
-  uint64_t owner = 0;
-  uint64_t last_owner = 0;
-  uint32_t handover_seconds = 0;
-  uint32_t permit_count = 0;
   uint64_t reservation = 0;
   RollbackOutcome rollback_outcome{};
-  uint64_t client_record_count = 0;
+  Sequence rollback_snapshot = 0;
+  uint64_t table_bytes = 0;
 };
 
-// The payload is the entry's data, or its Attachment.
+// The payload is the entry's data, or its AttachmentState.
 struct Append {
   static constexpr FrameType kType = FrameType::kAppend;
   VolumeId volume{};
@@ -127,8 +122,8 @@ struct Watermark {
   Sequence watermark = 0;
 };
 
-// The payload is the Attachment as of start_sequence, and the tail: for each entry, its EntryHeader
-// and its payload.
+// The payload is the AttachmentState as of start_sequence, and the tail: for each entry, its
+// EntryHeader and its payload.
 struct Prepare {
   static constexpr FrameType kType = FrameType::kPrepare;
   VolumeId volume{};

@@ -14,33 +14,18 @@ constexpr Duration kSilentSessionTimeout = 2min;
 constexpr size_t kMaxUnsentReplyBytes = 32 * kMiB;
 constexpr Duration kResumeCheckInterval = 5ms;
 
-// The text reaches operators' terminals, so it keeps only printable ASCII characters.
-std::string decode_description(ByteSpan payload) {
-  std::string text;
-  for (const std::byte byte : payload.first(std::min(payload.size(), kMaxClientDescriptionBytes))) {
-    const auto letter = static_cast<char>(byte);
-    text += letter >= ' ' && letter <= '~' ? letter : '?';
-  }
-  return text;
-}
-
 }  // namespace
 
 class ClientSessions::Session final : public Connection::Handler {
  public:
-  Session(ClientSessions& owner, uint64_t number, ClientId client, std::string description,
+  Session(ClientSessions& owner, uint64_t number, ClientId client,
           std::unique_ptr<Connection> connection)
-      : owner_(owner),
-        number_(number),
-        client_(client),
-        description_(std::move(description)),
-        connection_(std::move(connection)) {
+      : owner_(owner), number_(number), client_(client), connection_(std::move(connection)) {
     connection_->set_handler(*this);
   }
 
   ClientId get_client() const { return client_; }
   MonotonicTime get_start_time() const { return start_time_; }
-  const std::string& get_description() const { return description_; }
   Channel& get_channel() const { return connection_->get_channel(); }
 
   ClientPresence probe_client() {
@@ -107,7 +92,6 @@ class ClientSessions::Session final : public Connection::Handler {
   ClientSessions& owner_;
   const uint64_t number_;
   const ClientId client_;
-  const std::string description_;
   const MonotonicTime start_time_ = owner_.runtime_.get_time();
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
@@ -135,9 +119,7 @@ void ClientSessions::accept_connection(std::unique_ptr<Connection> connection,
     return;
   }
   const uint64_t number = ++session_count_;
-  sessions_[number] = std::make_unique<Session>(*this, number, hello.client,
-                                                decode_description(first_frame.payload.span()),
-                                                std::move(connection));
+  sessions_[number] = std::make_unique<Session>(*this, number, hello.client, std::move(connection));
 }
 
 void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buffer payload) {
@@ -163,15 +145,6 @@ ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time,
       path = std::min(path, session->probe_path(start_time, accepts_write));
   }
   return path;
-}
-
-std::string ClientSessions::describe_client(ClientId client) const {
-  for (const auto& [number, session] : sessions_) {
-    if (session->get_client() == client && !session->get_description().empty()) {
-      return session->get_description();
-    }
-  }
-  return fmt::format("client {:016x}", client);
 }
 
 void ClientSessions::send_notice(ClientId client, const ReconnectNotice& notice) {

@@ -20,7 +20,6 @@ class ClientSessions final : public ClientDirectory {
   void send_reply(uint64_t session, const ClientReply& reply, Buffer payload);
   ClientPresence probe_client(ClientId client) override;
   ClientPath probe_path(ClientId client, MonotonicTime start_time, bool accepts_write) override;
-  std::string describe_client(ClientId client) const override;
   void send_notice(ClientId client, const ReconnectNotice& notice) override;
   bool confirm_notice(ClientId client, MonotonicTime send_time) override;
   size_t get_session_count() const { return sessions_.size(); }

@@ -2,8 +2,8 @@
 
 #include "common/seeded_bug.h"
 #include "replication/copy_record.h"
+#include "replication/lineage/reservation.h"
 #include "replication/lineage/snapshot_list.h"
-#include "replication/role/attach_fence.h"
 #include "rpc/range_codec.h"
 #include "rpc/timing.h"
 

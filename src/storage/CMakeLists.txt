@@ -1,5 +1,5 @@
 find_package(absl REQUIRED)
-add_component(storage buddy_runtime)
+add_component(storage buddy_attachment buddy_runtime)
 target_link_libraries(buddy_storage PUBLIC absl::btree absl::flat_hash_map)
 
 add_executable(store_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/benchmarks/store_benchmark.cpp)

@@ -31,20 +31,18 @@ void describe_text(OperationCode code, VolumeId volume, std::string_view text, C
 }
 
 void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
-                         const Attachment& attachment, Changes& changes) {
-  changes.push_back(
-      make_change(code, volume, sequence, attachment.generation, to_integer(attachment.client)));
-  changes.push_back(
-      make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
-                  uint64_t{attachment.permit_count} << 32 | attachment.handover_seconds));
-  describe_text(kAppendClientRecords, volume, attachment.client_records, changes);
+                         const AttachmentState& attachment, Changes& changes) {
+  changes.push_back(make_change(code, volume, sequence));
+  describe_text(kAppendAttachmentTable, volume, attachment.table, changes);
+  if (attachment.rollback_snapshot != 0)
+    changes.push_back(make_change(kSetRollbackSnapshot, volume, attachment.rollback_snapshot));
   if (attachment.reservation == 0 && attachment.rollback_outcome == RollbackOutcome::kNone) return;
   changes.push_back(make_change(kSetAttachReservation, volume, attachment.reservation,
                                 to_integer(attachment.rollback_outcome)));
 }
 
 // The target of the operations that follow kAppendAttach or kResetTail.
-Attachment& get_last_attachment(CopyState& state) {
+AttachmentState& get_last_attachment(CopyState& state) {
   return state.tail.empty() ? state.attachment : state.tail.back().attachment;
 }
 
@@ -114,7 +112,7 @@ Change describe_extent(VolumeId volume, Extent extent) {
   return change;
 }
 
-void describe_tail(VolumeId volume, Sequence watermark, const Attachment& attachment,
+void describe_tail(VolumeId volume, Sequence watermark, const AttachmentState& attachment,
                    const std::deque<LogEntry>& tail, Changes& changes) {
   describe_attachment(kResetTail, volume, watermark, attachment, changes);
   for (const LogEntry& entry : tail) describe_entry(volume, entry, changes);
@@ -183,6 +181,8 @@ void CopyTable::erase_old_releases() {
 
 bool CopyTable::apply_operation(const Operation& operation, std::span<const BlockPointer> blocks,
                                 Buffer data) {
+  if (operation.code != kSetFormerOwners && operation.code != kAppendFormerClientRecords)
+    finish_conversion();
   switch (operation.code) {
     case kNone:
       return true;
@@ -202,8 +202,24 @@ bool CopyTable::apply_operation(const Operation& operation, std::span<const Bloc
       if (!std::exchange(copy.state.exists, true)) ++copy_count_;
       const bool is_applied = apply_to_copy(copy, operation, blocks, std::move(data));
       copy.update_stored_bytes();
+      if (operation.commit != Commit::kNone) finish_conversion();
       return is_applied;
   }
+}
+
+FormerAttachment& CopyTable::get_former_attachment(CopyState& state) {
+  if (!conversion_) conversion_ = {&get_last_attachment(state), {}};
+  return conversion_->former;
+}
+
+void CopyTable::finish_conversion() {
+  if (!conversion_) return;
+  const FormerAttachment& former = conversion_->former;
+  conversion_->target->table = encode_table(convert_former_attachment(former));
+  // Clients have odd identifiers, and an even one named the snapshot of a rollback.
+  if (to_integer(former.client) % 2 == 0)
+    conversion_->target->rollback_snapshot = to_integer(former.client) / 2;
+  conversion_.reset();
 }
 
 bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
@@ -217,7 +233,8 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kResetTail:
       clear_tail(copy);
       state.watermark = first;
-      state.attachment = {second, ClientId{third}};
+      state.attachment = {};
+      if (second != 0) get_former_attachment(state) = {second, ClientId{third}};
       return true;
     case kPromise:
       state.promise = Epoch{first};
@@ -259,22 +276,21 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return true;
     case kDamageTailBlock:
       return damage_tail_block(copy, first);
-    case kSetAttachOwners: {
-      Attachment& attachment = get_last_attachment(state);
-      attachment = {attachment.generation,
-                    attachment.client,
-                    first,
-                    second,
-                    static_cast<uint32_t>(third),
-                    static_cast<uint32_t>(third >> 32)};
+    case kSetFormerOwners:
+      if (first != 0) get_former_attachment(state).owner = first;
       return true;
-    }
+    case kAppendFormerClientRecords:
+      get_former_attachment(state).client_records += get_text(operation);
+      return true;
     case kSetAttachReservation:
       get_last_attachment(state).reservation = first;
       get_last_attachment(state).rollback_outcome = RollbackOutcome{second};
       return true;
-    case kAppendClientRecords:
-      get_last_attachment(state).client_records += get_text(operation);
+    case kAppendAttachmentTable:
+      get_last_attachment(state).table += get_text(operation);
+      return true;
+    case kSetRollbackSnapshot:
+      get_last_attachment(state).rollback_snapshot = first;
       return true;
     case kClearSnapshots:
       if (!state.snapshots.empty()) ++deleted_blocks_;
@@ -296,7 +312,7 @@ bool CopyTable::append_entry(Copy& copy, const Operation& operation,
   entry.sequence = sequence;
   if (operation.code == kAppendAttach) {
     entry.kind = EntryKind::kAttach;
-    entry.attachment = {second, ClientId{third}};
+    if (second != 0) get_former_attachment(copy.state) = {second, ClientId{third}};
     return true;
   }
   if (operation.code == kAppendSnapshot) {
@@ -403,6 +419,7 @@ void CopyTable::freeze_state(Manifest& manifest) {
 }
 
 void CopyTable::finish_restoring() {
+  finish_conversion();
   for (auto& [volume, copy] : copies_) {
     copy.active = {};
     copy.frozen_snapshots = copy.state.snapshots;

@@ -4,6 +4,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "attachment/former_attachment.h"
 #include "storage/delta.h"
 #include "storage/sorted_run.h"
 
@@ -44,7 +45,7 @@ Change describe_truncation(VolumeId volume, Truncation truncation);
 
 void describe_entry(VolumeId volume, LogEntry entry, Changes& changes);
 // These append the changes that replace the named part of the state.
-void describe_tail(VolumeId volume, Sequence watermark, const Attachment& attachment,
+void describe_tail(VolumeId volume, Sequence watermark, const AttachmentState& attachment,
                    const std::deque<LogEntry>& tail, Changes& changes);
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
                    Changes& changes);
@@ -94,6 +95,15 @@ class CopyTable {
   uint64_t count_unmerged_blocks() const;
 
  private:
+  // Before format 5, consecutive operations describe a FormerAttachment. The next other operation,
+  // or the end of the group, converts it.
+  struct Conversion {
+    AttachmentState* target = nullptr;
+    FormerAttachment former;
+  };
+
+  FormerAttachment& get_former_attachment(CopyState& state);
+  void finish_conversion();
   bool append_entry(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,
                     Buffer data);
   static bool damage_tail_block(Copy& copy, uint64_t block);
@@ -107,6 +117,7 @@ class CopyTable {
   uint64_t copy_count_ = 0;  // Those that exist.
   // Stands for the erased copies.
   CopyState release_floor_;
+  std::optional<Conversion> conversion_;
   std::string owner_record_;
   uint64_t change_count_ = 0;
   uint64_t deleted_blocks_ = 0;

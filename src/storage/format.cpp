@@ -128,7 +128,7 @@ bool Operation::is_valid() const {
     case OperationCode::kPutZero:
       return is_valid_range(kMaxVolumeBlocks);
     default:
-      return code <= OperationCode::kSetTruncated;
+      return code <= OperationCode::kSetRollbackSnapshot;
   }
 }
 

@@ -133,9 +133,9 @@ enum class OperationCode : uint16_t {
   kNone = 0,
   kAppendWrite,       // sequence, first_block, block_count; carries block_count data blocks
   kAppendZero,        // sequence, first_block, block_count
-  kAppendAttach,      // sequence, generation, client
+  kAppendAttach,      // sequence; before version 5 also generation, client
   kAdvanceWatermark,  // watermark
-  kResetTail,         // watermark, generation, client
+  kResetTail,         // watermark; before version 5 also generation, client
   kPromise,           // epoch; if not 0: proposed epoch, candidate
   kPutData,           // version, first_block, block_count; carries block_count data blocks
   kPutZero,           // version, first_block, block_count
@@ -150,16 +150,18 @@ enum class OperationCode : uint16_t {
   kDamageTailBlock,    // block of the tail's last entry
   kRaiseReleaseFloor,  // number
   kClearSnapshots,
-  kAddSnapshot,     // sequence
-  kAppendSnapshot,  // sequence
-  // owner, last_owner, permit_count << 32 | handover_seconds: of the last entry, or of the copy if
-  // its tail is empty
-  kSetAttachOwners,
-  // reservation, rollback_outcome: of the same attachment. Omitted if both are 0.
+  kAddSnapshot,      // sequence
+  kAppendSnapshot,   // sequence
+  kSetFormerOwners,  // Before version 5: owner, and two unused arguments
+  // reservation, rollback_outcome: of the last entry, or of the copy if its tail is empty. Omitted
+  // if both are 0.
   kSetAttachReservation,
-  kAppendClientRecords,  // text_bytes bytes of the same attachment's client_records
-  kAppendDamaged,        // sequence, first_block, block_count
-  kSetTruncated,         // Truncation. Only kNone lowers the copy's value.
+  kAppendFormerClientRecords,  // Before version 5: text_bytes bytes of text
+  kAppendDamaged,              // sequence, first_block, block_count
+  kSetTruncated,               // Truncation. Only kNone lowers the copy's value.
+  // These two have the same target as kSetAttachReservation.
+  kAppendAttachmentTable,  // text_bytes bytes of text
+  kSetRollbackSnapshot,    // sequence
 };
 
 enum class Truncation : uint64_t {

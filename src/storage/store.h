@@ -57,8 +57,8 @@ struct LogEntry {
   // tombstone.
   uint64_t first_block = 0;
   uint64_t block_count = 0;
-  Buffer data;            // kWrite: block_count whole blocks.
-  Attachment attachment;  // kAttach.
+  Buffer data;                 // kWrite: block_count whole blocks.
+  AttachmentState attachment;  // kAttach.
   // kWrite: the volume blocks, ascending, whose part of `data` was lost and must not be used.
   // Applying the entry stores them as damaged. Only recovery and accept_prepare set this.
   std::vector<uint64_t> damaged_blocks;
@@ -80,7 +80,7 @@ struct CopyState {
   // The highest fill number received as a target.
   Epoch fill_fence{};
   Sequence watermark = 0;
-  Attachment attachment;  // As of the watermark.
+  AttachmentState attachment;  // As of the watermark.
   // The entries above the watermark, consecutive and with their data. Reads do not see them.
   std::deque<LogEntry> tail;
   uint64_t tail_bytes = 0;
@@ -109,7 +109,7 @@ struct PreparedLog {
   Epoch epoch{};
   Sequence keep_through = 0;
   Sequence start_sequence = 0;
-  Attachment attachment;  // As of start_sequence.
+  AttachmentState attachment;  // As of start_sequence.
   std::vector<LogEntry> tail;
 };
 

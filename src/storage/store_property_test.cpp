@@ -159,13 +159,10 @@ class Schedule : public StoreFixture {
       return {sequence, EntryKind::kSnapshot};
     }
     if (choice == 0) {
-      return {
-          .sequence = sequence,
-          .kind = EntryKind::kAttach,
-          .attachment = {sequence, ClientId{random_.generate()}, sequence + 1, sequence + 2,
-                         static_cast<uint32_t>(sequence + 3), static_cast<uint32_t>(sequence + 4),
-                         sequence % 3, RollbackOutcome{sequence % 4},
-                         std::string(sequence % 5 * 16, static_cast<char>(sequence))}};
+      return {.sequence = sequence,
+              .kind = EntryKind::kAttach,
+              .attachment = {std::string(sequence % 5 * 16, static_cast<char>(sequence)),
+                             sequence % 3, RollbackOutcome{sequence % 4}, sequence % 7}};
     }
     if (choice < 3)
       return {sequence, EntryKind::kZero, generate_block(), generate_block_count(true)};

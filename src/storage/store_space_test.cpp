@@ -1,6 +1,6 @@
 // A store whose file system has no space left.
 
-#include "rpc/client_record.h"
+#include "attachment/attachment_table.h"
 #include "simulator/known_miss.h"
 #include "storage/testing/store_fixture.h"
 
@@ -82,10 +82,10 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
       store->record_promise(VolumeId{id}, Epoch{1}, {});
   }
 
-  // Gives each small copy the most client records, until the log waits for space.
-  void append_client_records() {
+  // Gives each small copy the largest table, until the log waits for space.
+  void append_large_tables() {
     LogEntry entry{1, EntryKind::kAttach};
-    entry.attachment.client_records.resize(kMaxClientRecords * sizeof(ClientRecord));
+    entry.attachment.table.resize(kMaxEncodedTableBytes);
     for (uint64_t id = kFirstSmallVolume; id < kEndSmallVolume && try_wait_until_durable(); ++id) {
       store->append_entry(VolumeId{id}, entry);
       store->advance_watermark(VolumeId{id}, entry.sequence);
@@ -270,17 +270,17 @@ TEST_P(FullFileSystemTest, OverwritesAtFullSpeedWaitForTheCleaner) {
 
 TEST_P(FullFileSystemTest, LargeManifestLeavesSpaceForDeletion) {
   create_small_copies();
-  append_client_records();
+  append_large_tables();
   run_checkpoint();
   fill_file_system();
   store->release_copy(kSpare, Epoch{2});
   expect_space_is_freed();
 }
 
-TEST_P(FullFileSystemTest, ClientRecordsOfManyVolumesLeaveSpaceForDeletion) {
+TEST_P(FullFileSystemTest, TablesOfManyVolumesLeaveSpaceForDeletion) {
   create_small_copies();
   fill_file_system();
-  append_client_records();
+  append_large_tables();
   store->release_copy(kSpare, Epoch{2});
   world.run_for(kTimeout);
   check_known_failure(!is_full(), "attach entries have used up the reserves");

@@ -9,7 +9,6 @@
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/settings.h"
-#include "rpc/client_key_set.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -115,18 +114,6 @@ Result<> ChangeWriter::delete_volume(const Request& request) {
                             "volume '{}' has been deleted, and its name used again", volume->name);
         }
         log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
-        // No primary has reported the clients that an unstarted volume has inherited.
-        const std::string& client_keys = deletion.client_keys().empty() && !volume->has_started()
-                                             ? volume->get_lineage().predecessor_client_keys()
-                                             : deletion.client_keys();
-        if (!client_keys.empty()) {
-          proto::LogEntry clients_entry;
-          auto& clients = *clients_entry.mutable_put_deleted_volume_clients();
-          clients.set_name(volume->name);
-          clients.set_deletion_epoch(to_integer(context_.allocate_epoch()));
-          clients.set_client_keys(ClientKeySet(client_keys).encode_keys());
-          context_.add_volume_entry(volume->id, std::move(clients_entry));
-        }
         proto::LogEntry entry = make_entry(request);
         entry.set_delete_volume(to_integer(volume->id));
         context_.add_volume_entry(volume->id, std::move(entry));

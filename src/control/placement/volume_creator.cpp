@@ -65,11 +65,6 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
     if (volume.parent) *volume_entry.mutable_lineage()->mutable_parent() = *volume.parent;
-    const auto& deleted_clients = context_.state.deleted_volume_clients;
-    if (const auto deleted = deleted_clients.find(volume.specification.name());
-        deleted != deleted_clients.end()) {
-      volume_entry.mutable_lineage()->set_predecessor_client_keys(deleted->second.client_keys());
-    }
     if (volume_entry.has_lineage()) {
       volume_entry.mutable_lineage()->set_revision(to_integer(context_.allocate_epoch()));
     }

@@ -243,8 +243,6 @@ struct ClusterState {
   std::set<VolumeId> diverged_volumes;
   // Those that continued without tail entries that were acknowledged only if a vouch was false.
   std::set<VolumeId> volumes_with_saved_tail;
-  // By name, until the next volume of that name inherits them.
-  std::map<std::string, proto::DeletedVolumeClients> deleted_volume_clients;
 
   IndexedMap<DiskId, Disk> disks;
   std::vector<const Disk*> disks_by_index;

@@ -78,12 +78,14 @@ TEST(ControlLogFormatTest, SnapshotKeepsTheEndOfAnUnfinishedPrecopy) {
 TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
   proto::LogRecord record = parse_record(R"(format_version: 1 term: 2 previous_nonce: 8
       entries <record_saved_tail: 5>
-      entries <put_deleted_volume_clients <name: 'u' deletion_epoch: 9 client_keys: 'keys'>>
       entries <set_rate_ceiling <source: 1 target: 2 bytes_per_second: 8>>
       entries <set_absence <disk: 2 seconds: 35>>
       entries <vouch <disks: 0>> entries <record_divergence <volume: 4 disk: 0>>)");
   // The limit 60 for volume 3 on disk 1, as version 0.2.0 writes it.
   ASSERT_TRUE(record.add_entries()->ParseFromString(unhex(std::string("92030608031001183c"))));
+  // The clients of the deleted volume 'u', as version 0.3.0 writes them.
+  ASSERT_TRUE(
+      record.add_entries()->ParseFromString(unhex(std::string("d2050b0a017510091a046b657973"))));
   StateMachine machine = apply_sample_log();
   ASSERT_TRUE(machine.apply_record(record));
   const StateMachine loaded = load_snapshot(encode_snapshot(machine.get_state())).value();
@@ -93,7 +95,6 @@ TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
   EXPECT_EQ(state.disks_by_index[1]->watermark_limits.at(VolumeId{3}), 60);
   EXPECT_EQ(state.diverged_volumes, std::set{VolumeId{4}});
   EXPECT_EQ(state.volumes_with_saved_tail, std::set{VolumeId{5}});
-  EXPECT_EQ(state.deleted_volume_clients.at("u").client_keys(), "keys");
   EXPECT_EQ(state.rate_ceilings.at({DiskId{1}, DiskId{2}}).bytes_per_second(), 8);
   EXPECT_EQ(state.absence_seconds.at(DiskId{2}), 35);
 }

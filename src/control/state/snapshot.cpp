@@ -160,9 +160,6 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   for (const VolumeId volume : state.volumes_with_saved_tail) {
     entries.emplace_back().set_record_saved_tail(to_integer(volume));
   }
-  for (const auto& [name, clients] : state.deleted_volume_clients) {
-    *entries.emplace_back().mutable_put_deleted_volume_clients() = clients;
-  }
   proto::CounterEntry& counters = *entries.emplace_back().mutable_add_counters();
   counters.set_replay_bytes(state.replay_bytes);
   counters.set_full_copy_bytes(state.full_copy_bytes);

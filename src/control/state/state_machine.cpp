@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxRecentTermCount = 1024;
 constexpr size_t kMaxRecentRequestCount = 4096;
-constexpr size_t kMaxDeletedVolumeCount = 10'000;
 
 uint32_t intern_name(std::vector<std::string>& names, const std::string& name) {
   const auto index = static_cast<size_t>(std::ranges::find(names, name) - names.begin());
@@ -29,15 +28,6 @@ void add_recent_request(ClusterState& state, const proto::RecordedRequest& reque
   state.expired_ticket_number =
       std::max(state.expired_ticket_number, requests.front().ticket_number());
   requests.pop_front();
-}
-
-void put_deleted_volume_clients(ClusterState& state, const proto::DeletedVolumeClients& entry) {
-  auto& entries = state.deleted_volume_clients;
-  if (entries.size() >= kMaxDeletedVolumeCount && !entries.contains(entry.name())) {
-    entries.erase(std::ranges::min_element(
-        entries, {}, [](const auto& other) { return other.second.deletion_epoch(); }));
-  }
-  entries[entry.name()] = entry;
 }
 
 void set_absence(ClusterState& state, const proto::AbsenceEntry& entry) {
@@ -156,7 +146,6 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       state_.volumes_with_saved_tail.erase(VolumeId{entry.delete_volume()});
       break;
     case Entry::kPutDeletedVolumeClients:
-      put_deleted_volume_clients(state_, entry.put_deleted_volume_clients());
       break;
     case Entry::kPutDisk:
       put_disk(entry.put_disk());
@@ -349,11 +338,6 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   volume.confirmed_epoch = Epoch{entry.confirmed_epoch()};
   if (entry.has_lineage()) set_lineage(volume, entry.lineage());
   state_.volume_ids[volume.name] = id;
-  if (const auto deleted = state_.deleted_volume_clients.find(volume.name);
-      deleted != state_.deleted_volume_clients.end() &&
-      deleted->second.client_keys() == entry.lineage().predecessor_client_keys()) {
-    state_.deleted_volume_clients.erase(deleted);
-  }
   state_.last_volume_id = std::max(state_.last_volume_id, id);
   if (SequenceRanges& ids = state_.unrecorded_volume_ids; ids.contains(entry.id())) {
     ids = ids.subtract({{entry.id() - 1, entry.id()}});

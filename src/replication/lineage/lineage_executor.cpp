@@ -18,9 +18,9 @@ void LineageExecutor::advance_requests() {
   // else.
   if (view_.get_lineage().has_parent() && log_.get_copy().get_last_sequence() < kParentVersion &&
       log_.can_append(EntryKind::kAttach, 0)) {
-    append_attachment(log_.get_copy().attachment);
+    attachments_.append_table(attachments_.get_table());
   }
-  if (fence_.get_rollback_snapshot() == 0) take_pending_snapshot();
+  if (reservation_.get_rollback_snapshot() == 0) take_pending_snapshot();
   advance_reservation();
   if (!is_reported_) send_report();
 }
@@ -40,25 +40,25 @@ void LineageExecutor::take_pending_snapshot() {
 
 bool LineageExecutor::is_rollback_requested() const {
   const proto::Lineage& lineage = view_.get_lineage();
-  return lineage.has_rollback() && fence_.is_reserved() &&
+  return lineage.has_rollback() && reservation_.is_in_force() &&
          lineage.rollback().reservation() == log_.get_copy().attachment.reservation;
 }
 
 void LineageExecutor::advance_reservation() {
   // The search for changes sees only committed entries.
-  if (!fence_.is_reserved() || fence_.is_change_in_flight() ||
+  if (!reservation_.is_in_force() || !attachments_.is_committed() ||
       !log_.can_append(EntryKind::kAttach, 0)) {
     return;
   }
   const proto::Lineage& lineage = view_.get_lineage();
-  const Attachment& attachment = log_.get_copy().attachment;
-  if (const Sequence snapshot = fence_.get_rollback_snapshot(); snapshot != 0) {
+  const AttachmentState& attachment = log_.get_copy().attachment;
+  if (const Sequence snapshot = reservation_.get_rollback_snapshot(); snapshot != 0) {
     const auto outcome = advance_rollback(snapshot, Rollback::Mode::kWrite);
     if (!outcome || !log_.can_append(EntryKind::kAttach, 0)) return;
     end_rollback(snapshot, *outcome);
   } else if (!is_rollback_requested()) {
     if (attachment.reservation > lineage.decided_reservation()) return;
-    append_attachment(fence_.end_reservation());
+    reservation_.end_reservation();
   } else if (attachment.rollback_outcome == RollbackOutcome::kNone) {
     const Sequence requested = lineage.rollback().sequence();
     const auto outcome = advance_rollback(requested, Rollback::Mode::kVerify);
@@ -69,7 +69,7 @@ void LineageExecutor::advance_reservation() {
       if (std::exchange(measured_rollback_id_, id) != id) is_reported_ = false;
       return;
     }
-    append_attachment(fence_.begin_rollback(requested));
+    reservation_.begin_rollback(requested);
   }
 }
 
@@ -79,8 +79,8 @@ std::optional<RollbackOutcome> LineageExecutor::advance_rollback(Sequence snapsh
   // Only a restore of the control plane lets the snapshot be deleted meanwhile.
   if (!has_snapshot(copy, snapshot))
     return mode == Rollback::Mode::kVerify ? RollbackOutcome::kRefused : RollbackOutcome::kPartial;
-  const std::pair attachment(copy.attachment.generation, copy.attachment.reservation);
-  if (std::exchange(rollback_attachment_, attachment) != attachment || !rollback_) {
+  const std::pair key(copy.attachment.reservation, mode);
+  if (std::exchange(rollback_key_, key) != key || !rollback_) {
     measured_rollback_id_ = 0;
     rollback_.emplace(host_.get_runtime(), log_, reader_, snapshot, mode, [this] { advance(); });
   }
@@ -92,17 +92,13 @@ void LineageExecutor::end_rollback(Sequence snapshot, RollbackOutcome outcome) {
   const bool is_complete = outcome == RollbackOutcome::kComplete;
   log_event(is_complete ? LogLevel::kInfo : LogLevel::kError, "rollback_finished",
             "volume={} sequence={} is_complete={} is_refused={}", log_.get_volume(), snapshot,
-            is_complete, fence_.get_rollback_snapshot() == 0);
-  append_attachment(fence_.end_rollback(outcome));
+            is_complete, reservation_.get_rollback_snapshot() == 0);
+  reservation_.end_rollback(outcome);
   is_reported_ = false;
 }
 
-void LineageExecutor::append_attachment(const Attachment& attachment) {
-  log_.append({.kind = EntryKind::kAttach, .attachment = attachment});
-}
-
 std::optional<uint32_t> LineageExecutor::find_rollback_result() const {
-  if (!view_.get_lineage().has_rollback() || fence_.is_change_in_flight()) return std::nullopt;
+  if (!view_.get_lineage().has_rollback() || !attachments_.is_committed()) return std::nullopt;
   // An earlier release has recorded the request without a reservation, or the view is outdated.
   if (!is_rollback_requested()) return to_integer(ErrorCode::kFenced);
   switch (log_.get_copy().attachment.rollback_outcome) {
@@ -126,8 +122,8 @@ void LineageExecutor::send_report() {
   const auto undecided = std::ranges::upper_bound(copy.snapshots, lineage.decided_sequence());
   const bool has_undecided_snapshot = undecided != copy.snapshots.end();
   const std::optional<uint32_t> rollback_result = find_rollback_result();
-  const bool has_expired_reservation = fence_.has_expired_reservation() &&
-                                       copy.attachment.reservation > lineage.decided_reservation();
+  const bool has_expired_reservation =
+      reservation_.has_expired() && copy.attachment.reservation > lineage.decided_reservation();
   // Each change is an append to the control log, so small ones are not worth it.
   const auto [min_bytes, max_bytes] = std::minmax({copy.snapshot_bytes, lineage.held_bytes()});
   const bool has_outdated_charge =

@@ -5,30 +5,32 @@
 //
 // A rollback runs only under the reservation that its request names. It first reads every block
 // that it needs, so that a damaged snapshot changes nothing, and lets the controller reserve the
-// space for them. It then takes the attachment, which
-// fences every earlier client. The attachment names the snapshot, so the log alone obliges each
-// later primary to finish the rollback. The outcome is in the log too, until a view no longer has
-// the request.
+// space for them. An attach entry then fences every client and names the snapshot, so the log alone
+// obliges each later primary to finish the rollback. The outcome is in the log too, until a view no
+// longer has the request.
 
 #include <optional>
 
+#include "replication/lineage/reservation.h"
 #include "replication/lineage/rollback.h"
-#include "replication/role/attach_fence.h"
 
 namespace buddy {
 
 class LineageExecutor {
  public:
   // The arguments outlive this object.
-  LineageExecutor(ReplicaHost& host, const VolumeView& view, PrimaryLog& log, AttachFence& fence,
-                  VolumeReader& reader)
-      : host_(host), view_(view), log_(log), fence_(fence), reader_(reader) {
-    fence.set_predecessor_client_keys(view.get_lineage().predecessor_client_keys());
-  }
+  LineageExecutor(ReplicaHost& host, const VolumeView& view, PrimaryLog& log,
+                  AttachmentLog& attachments, Reservation& reservation, VolumeReader& reader)
+      : host_(host),
+        view_(view),
+        log_(log),
+        attachments_(attachments),
+        reservation_(reservation),
+        reader_(reader) {}
 
   // Call it when the log has progressed.
   void advance() {
-    if (view_.lineage || fence_.is_reserved()) advance_requests();
+    if (view_.lineage || reservation_.is_in_force()) advance_requests();
   }
   // Call it periodically, and when the view has changed.
   void poll();
@@ -42,7 +44,6 @@ class LineageExecutor {
   // Returns nothing while the work of `mode` is unfinished.
   std::optional<RollbackOutcome> advance_rollback(Sequence snapshot, Rollback::Mode mode);
   void end_rollback(Sequence snapshot, RollbackOutcome outcome);
-  void append_attachment(const Attachment& attachment);
   // The committed result of the view's rollback: 0 or an ErrorCode. Empty while there is none.
   std::optional<uint32_t> find_rollback_result() const;
   void send_report();
@@ -50,15 +51,16 @@ class LineageExecutor {
   ReplicaHost& host_;
   const VolumeView& view_;
   PrimaryLog& log_;
-  AttachFence& fence_;
+  AttachmentLog& attachments_;
+  Reservation& reservation_;
   VolumeReader& reader_;
   // The last snapshot entry of this primary, and the newest request that it serves.
   Sequence snapshot_sequence_ = 0;
   uint64_t snapshot_request_id_ = 0;
   // It is kept when it has finished, which happens inside its own callback.
   std::optional<Rollback> rollback_;
-  // The generation and the reservation of the attachment that rollback_ works for.
-  std::pair<uint64_t, uint64_t> rollback_attachment_;
+  // The reservation and the mode that rollback_ works for.
+  std::pair<uint64_t, Rollback::Mode> rollback_key_;
   // The request whose rollback_ has read every block and awaits its space, or 0.
   uint64_t measured_rollback_id_ = 0;
   // A report has been sent since the last poll() and would only be repeated.

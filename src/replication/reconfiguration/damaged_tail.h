@@ -30,7 +30,7 @@ inline Sequence find_last_damaged_sequence(const CopyState& copy) {
 // What a proposer sends: its intact entries, and the state that precedes them.
 struct ProposedLog {
   Sequence start_sequence = 0;
-  Attachment attachment;
+  AttachmentState attachment;
   // Preceded by the entries of the snapshots through start_sequence.
   std::deque<LogEntry> tail;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/role/attachment_log.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -17,14 +18,6 @@ constexpr Duration kIdleBuddyDelay = 2 * kReportWindow;
 constexpr int kPollDivisor = 8;
 constexpr Duration kMinPollDelay = 1ms;
 constexpr Duration kMaxPollDelay = kHeartbeatInterval / 4;
-
-const Attachment& get_last_attachment(const CopyState& copy) {
-  const Attachment* attachment = &copy.attachment;
-  for (const LogEntry& entry : copy.tail) {
-    if (entry.kind == EntryKind::kAttach) attachment = &entry.attachment;
-  }
-  return *attachment;
-}
 
 }  // namespace
 
@@ -67,7 +60,7 @@ MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_tim
     }
   } else if (is_primary || has_waiting_request) {
     delay = probe_other_clients(holder, *detection_time, is_slow);
-  } else if (!has_client_records()) {
+  } else if (decode_newest_table().attachments().empty()) {
     delay = kIdleBuddyDelay;
   }
   may_report_ = age >= delay;
@@ -108,17 +101,16 @@ void HolderPriority::move_to_front(ClientId client) {
   std::rotate(recent_clients_.begin(), entry, entry + 1);
 }
 
-bool HolderPriority::has_client_records() const {
+proto::AttachmentTable HolderPriority::decode_newest_table() const {
   const CopyState* copy = host_.get_store().find_copy(volume_);
-  return copy != nullptr && !get_last_attachment(*copy).client_records.empty();
+  if (copy == nullptr) return {};
+  return decode_table(get_newest_attachment_state(*copy).table).value();
 }
 
 ClientId HolderPriority::find_holder() const {
-  const CopyState* copy = host_.get_store().find_copy(volume_);
-  if (copy == nullptr) return {};
-  const ClientId client = get_last_attachment(*copy).client;
-  // An even number stands for a rollback.
-  return to_integer(client) % 2 == 0 ? ClientId{} : client;
+  const proto::AttachmentTable table = decode_newest_table();
+  const proto::Attachment* writer = find_by_role(table, proto::Attachment::WRITER);
+  return writer != nullptr && writer->generation() != 0 ? ClientId{writer->client()} : ClientId{};
 }
 
 }  // namespace buddy

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "attachment/attachment_table.h"
 #include "health/stall_bound.h"
 #include "replication/replica_host.h"
 
@@ -38,10 +39,9 @@ class HolderPriority {
                              bool is_primary);
 
  private:
-  // 0 if there is none.
+  proto::AttachmentTable decode_newest_table() const;
+  // The client that has the writer's attachment open, or 0.
   ClientId find_holder() const;
-  // An NBD client has the volume open, or has left without a disconnect.
-  bool has_client_records() const;
   void move_to_front(ClientId client);
   // These return the delay that the clients' paths require, counted from silence_start_time_.
   Duration probe_holder(ClientId holder, Duration detection_time, bool is_slow);

@@ -122,7 +122,8 @@ void Proposal::send_prepare() {
               .restore_point = decode_restore_point(grant_),
               .candidate_incarnation = grant_.candidate_incarnation()},
       encode_prepare_payload(
-          is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment, log.tail));
+          is_bug_seeded("prepare_omits_attachment") ? AttachmentState() : log.attachment,
+          log.tail));
 }
 
 void Proposal::send_commit() {

@@ -18,30 +18,18 @@ constexpr size_t kMaxQueuedRequests = 2 * kMaxRequestsInFlight;
 // would then swap their roles, and the wait would start again.
 constexpr Duration kSnapshotSpaceTimeout = 1s;
 
-bool is_query(Operation operation) {
-  return operation == Operation::kRead || operation == Operation::kBlockStatus;
-}
-
-bool is_valid_payload_size(const ClientRequest& header, uint64_t size_bytes) {
-  switch (header.operation) {
-    case Operation::kWrite:
-      return size_bytes == header.length_bytes;
-    case Operation::kAttach:
-      return size_bytes == 0 || size_bytes == sizeof(WriteClaim);
-    case Operation::kRequestClaim:
-      return size_bytes == 0 || size_bytes == sizeof(ClaimRequest);
-    case Operation::kRecordClient:
-      return size_bytes == sizeof(ClientRecord);
-    default:
-      return size_bytes == 0;
-  }
+bool is_control_operation(Operation operation) {
+  return operation >= Operation::kChangeAttachments && operation <= Operation::kReserve;
 }
 
 bool is_well_formed(const PendingRequest& request) {
   const ClientRequest& header = request.header;
-  if (!is_valid_payload_size(header, request.data.size())) return false;
   if (header.snapshots.selected != 0 && !is_query(header.operation)) return false;
-  if (AttachFence::is_control_operation(header.operation)) return true;
+  if (header.operation == Operation::kChangeAttachments)
+    return request.data.size() <= kMaxEncodedTableBytes;
+  if (request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0))
+    return false;
+  if (is_control_operation(header.operation)) return true;
   if (header.length_bytes == 0 || header.length_bytes > kMaxVolumeBytes ||
       header.offset_bytes > kMaxVolumeBytes - header.length_bytes) {
     return false;
@@ -74,34 +62,30 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
     : host_(host),
       view_(view),
       log_(host, volume, view, std::move(link), joined_session, [this] { advance_queues(); }),
-      fence_(host.get_runtime(), log_.get_copy(), host.get_clients()),
+      attachments_(log_),
+      reservation_(host.get_runtime(), attachments_),
+      gate_(host.get_runtime(), host.get_clients(), attachments_, reservation_),
+      barrier_(host.get_runtime()),
+      notifier_(host.get_runtime(), host.get_clients()),
       reader_(host, volume, view),
       merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }),
-      lineage_(host, view, log_, fence_, reader_) {}
+      lineage_(host, view, log_, attachments_, reservation_, reader_) {}
 
 void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
     return send_refusal(request, status);
   }
-  if (AttachFence::is_control_operation(request.header.operation)) {
-    if (fence_.awaits_client_record(request.header.operation))
-      return change_queue_.push_back(std::move(request));
-    return change_attachment(std::move(request));
-  }
+  if (is_control_operation(request.header.operation))
+    return handle_control_request(std::move(request));
   // A snapshot never changes, so even a deposed primary has its content right.
   if (request.header.snapshots.selected != 0) return start_query({std::move(request)});
   if (is_query(request.header.operation)) {
-    const LogEntry* entry =
-        find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
-    Waiter waiter{std::move(request), log_.request_confirmation(),
-                  log_.get_copy().attachment.generation};
-    if (entry == nullptr || is_bug_seeded("read_ignores_uncommitted_entries")) {
-      return start_query(std::move(waiter));
-    }
-    return wait_for_commit({std::move(waiter), entry->sequence});
+    if (!barrier_.must_hold_read(get_block_range(request.header), barrier_.get_hold_count()))
+      return admit_query(std::move(request));
+    return held_queries_.push_back({std::move(request), barrier_.get_hold_count()});
   }
   merge_cache_.acquire(request.header);
-  if (append_queue_.empty() && try_append(request)) return;
+  if (append_queue_.empty() && try_append(request)) return admit_held_queries();
   const bool is_zeroing = request.header.operation == Operation::kZero;
   append_queue_.push_back(std::move(request));
   if (is_zeroing) append_zeroings();
@@ -123,17 +107,14 @@ void Primary::handle_store_progress() {
 }
 
 size_t Primary::count_requests() const {
-  return append_queue_.size() + change_queue_.size() + commit_queue_.size() + queries_.size() +
+  return append_queue_.size() + held_queries_.size() + commit_queue_.size() + queries_.size() +
          unconfirmed_replies_.size();
 }
 
 void Primary::poll() {
   log_.poll();
   lineage_.poll();
-  if (fence_.has_expired_permit() && view_.is_primary_complete &&
-      log_.can_append(EntryKind::kAttach, 0)) {
-    log_.append({.kind = EntryKind::kAttach, .attachment = fence_.expire_permit()});
-  }
+  if (view_.is_primary_complete) gate_.expire_permit();
   if (!has_requests()) return;
   advance_queues();
   const MonotonicTime now = host_.get_runtime().get_time();
@@ -178,7 +159,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
       count_requests() >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
-  if (AttachFence::is_control_operation(header.operation)) return ReplyStatus::kOk;
+  if (is_control_operation(header.operation)) return ReplyStatus::kOk;
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
   const uint64_t limit_bytes =
@@ -189,7 +170,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
     return ReplyStatus::kUnavailable;
   }
   const Sequence snapshot = header.snapshots.selected;
-  return snapshot != 0 ? check_snapshot(snapshot) : fence_.check_request(request);
+  return snapshot != 0 ? check_snapshot(snapshot) : gate_.check_request(request);
 }
 
 ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
@@ -198,27 +179,34 @@ ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
                                                : ReplyStatus::kUnavailable;
 }
 
-void Primary::change_attachment(PendingRequest request) {
-  if (fence_.may_append(request.header.operation) && !log_.can_append(EntryKind::kAttach, 0)) {
-    return send_refusal(request, ReplyStatus::kUnavailable);
+Answer Primary::decide_control_request(const PendingRequest& request) {
+  switch (request.header.operation) {
+    case Operation::kChangeAttachments:
+      return gate_.change_attachments(request);
+    case Operation::kReserve:
+      return gate_.reserve_volume(request, view_.get_lineage().decided_reservation() + 1);
+    case Operation::kRequestReconnect:
+      return {notifier_.request_reconnect(request, attachments_.get_table())};
+    default:
+      notifier_.record_reader(request.client, (request.header.flags & kReaderFlag) != 0);
+      return {};
   }
-  if (const std::optional<Sequence> sequence = fence_.find_sequence_to_scan(request)) {
-    scan_for_writes(*sequence);
-    return send_refusal(request, fence_.get_scan_status(request));
-  }
-  const auto decision = fence_.decide_change(request, view_.get_lineage().decided_reservation());
-  if (const auto* attachment = std::get_if<Attachment>(&decision)) {
-    const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
-    return wait_for_commit({{std::move(request)}, sequence});
-  }
-  const ReplyStatus status = std::get<ReplyStatus>(decision);
-  if (status == ReplyStatus::kWaitingForWriter) report_contested_volume(request.header.volume);
-  // A deposed primary's attachment may be outdated, and these replies are final.
-  if (status != ReplyStatus::kOk && status < ReplyStatus::kAttachedElsewhere) {
-    return send_refusal(request, status);
-  }
-  Buffer report = fence_.make_report(request);
-  send_when_confirmed({std::move(request), log_.request_confirmation()}, status, std::move(report));
+}
+
+// An answer rests on the newest table. A final one therefore waits for that table's commit. If the
+// request has appended nothing, it also needs a confirmation, because this primary may be deposed.
+void Primary::handle_control_request(PendingRequest request) {
+  const Sequence previous_sequence = attachments_.get_sequence();
+  Answer answer = decide_control_request(request);
+  if (answer.status == ReplyStatus::kWaitingForClient)
+    report_contested_volume(request.header.volume);
+  if (answer.status != ReplyStatus::kOk && answer.status < ReplyStatus::kAttachedElsewhere)
+    return host_.send_reply(request, make_reply(request, answer.status), std::move(answer.payload));
+  const bool has_entry = attachments_.get_sequence() != previous_sequence;
+  Waiter waiter{std::move(request), has_entry ? 0 : log_.request_confirmation()};
+  if (attachments_.is_committed() || is_bug_seeded("change_is_answered_before_commit"))
+    return send_when_confirmed(std::move(waiter), answer.status, std::move(answer.payload));
+  wait_for_commit({std::move(waiter), attachments_.get_sequence(), std::move(answer)});
 }
 
 void Primary::report_contested_volume(VolumeId volume) {
@@ -228,12 +216,25 @@ void Primary::report_contested_volume(VolumeId volume) {
   host_.get_control_batch().add_contested_volumes(to_integer(volume));
 }
 
-void Primary::scan_for_writes(Sequence since) {
-  if (std::exchange(is_scanning_, true)) return;
-  reader_.find_change(since, 0, [this, since](bool has_change) {
-    is_scanning_ = false;
-    fence_.record_scan(since, has_change);
-  });
+void Primary::admit_query(PendingRequest request) {
+  const BlockRange range = get_block_range(request.header);
+  barrier_.record_read(request.header.generation, range, attachments_.get_writable_generations());
+  const LogEntry* entry = find_last_overlapping_entry(log_.get_copy(), range);
+  Waiter waiter{std::move(request), log_.request_confirmation()};
+  if (entry == nullptr || is_bug_seeded("read_ignores_uncommitted_entries"))
+    return start_query(std::move(waiter));
+  wait_for_commit({std::move(waiter), entry->sequence});
+}
+
+void Primary::admit_held_queries() {
+  for (auto query = held_queries_.begin(); query != held_queries_.end();) {
+    if (barrier_.must_hold_read(get_block_range(query->request.header), query->hold_count)) {
+      ++query;
+      continue;
+    }
+    admit_query(std::move(query->request));
+    query = held_queries_.erase(query);
+  }
 }
 
 void Primary::advance_queues() {
@@ -245,16 +246,11 @@ void Primary::advance_queues() {
   while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
   append_zeroings();
   lineage_.advance();
-  while (!change_queue_.empty() &&
-         !fence_.awaits_client_record(change_queue_.front().header.operation)) {
-    PendingRequest request = std::move(change_queue_.front());
-    change_queue_.pop_front();
-    change_attachment(std::move(request));
-  }
+  admit_held_queries();
 }
 
 // Zeroings overtake a write that lacks space. A client sends no overlapping requests at once, and
-// the fence refuses an attempt that it has abandoned.
+// the gate refuses an attempt that it has abandoned.
 void Primary::append_zeroings() {
   if (append_queue_.empty() || !lacks_space(append_queue_.front())) return;
   for (auto request = append_queue_.begin(); request != append_queue_.end();) {
@@ -265,9 +261,11 @@ void Primary::append_zeroings() {
 
 bool Primary::try_append(PendingRequest& request) {
   const ClientRequest& header = request.header;
-  std::optional<ReplyStatus> status = fence_.check_request(request);
+  std::optional<ReplyStatus> status = gate_.check_request(request);
   if (status == ReplyStatus::kOk) status = merge_cache_.get_status(header);
   if (!status) return false;
+  if (status == ReplyStatus::kOk && !barrier_.check_write(header))
+    status = ReplyStatus::kReadCountOutdated;
   if (status != ReplyStatus::kOk) {
     merge_cache_.release(header);
     send_refusal(request, *status);
@@ -281,15 +279,18 @@ bool Primary::try_append(PendingRequest& request) {
     defer_write(request);
     return true;
   }
-  if (is_limited_by_snapshots(request) || !log_.can_append(kind, range.block_count)) return false;
+  if (is_limited_by_snapshots(request) || !gate_.try_promote_writer(request) ||
+      !log_.can_append(kind, range.block_count)) {
+    return false;
+  }
   LogEntry entry{.kind = kind,
                  .first_block = range.first_block,
                  .block_count = range.block_count,
                  .data = merge_cache_.merge(header, std::move(request.data))};
   merge_cache_.release(header);
   merge_cache_.apply_entry(entry);
+  barrier_.end_hold(header);
   commit_queue_.push_back({{std::move(request)}, log_.append(std::move(entry))});
-  fence_.record_write(commit_queue_.back().sequence);
   return true;
 }
 
@@ -304,8 +305,11 @@ void Primary::finish_request(CommitWaiter waiter) {
   log_.check_acknowledgement(waiter.sequence);
   CHECK_EQ(view_.epoch, get_epoch());
   if (is_query(waiter.request.header.operation)) return start_query(std::move(waiter));
-  host_.send_reply(waiter.request, make_reply(waiter.request, ReplyStatus::kOk),
-                   fence_.make_report(waiter.request));
+  Answer answer = std::move(waiter.answer);
+  if (waiter.confirmation_number != 0)
+    return send_when_confirmed(std::move(waiter), answer.status, std::move(answer.payload));
+  host_.send_reply(waiter.request, make_reply(waiter.request, answer.status),
+                   std::move(answer.payload));
 }
 
 void Primary::start_query(Waiter waiter) {
@@ -341,10 +345,10 @@ void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer pay
     if (validity != ReplyStatus::kOk) return send_refusal(request, validity);
     return host_.send_reply(request, make_reply(request, status), std::move(payload));
   }
-  // The result may include a later holder's writes, so the fence must check the request again.
-  if (query.mapped().attach_generation != log_.get_copy().attachment.generation) {
-    return send_refusal(request, ReplyStatus::kUnavailable);
-  }
+  // The result may include the writes of a client that has fenced this one meanwhile.
+  if (const ReplyStatus access = gate_.check_access(request);
+      access != ReplyStatus::kOk && !is_bug_seeded("read_is_checked_only_on_arrival"))
+    return send_refusal(request, access);
   send_when_confirmed(std::move(query.mapped()), status, std::move(payload));
 }
 
@@ -373,7 +377,8 @@ void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
 }
 
 ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus status) const {
-  ClientReply reply = fence_.make_reply(status, get_epoch());
+  ClientReply reply{
+      .status = status, .epoch = get_epoch(), .read_count = barrier_.get_read_count()};
   const MonotonicTime now = host_.get_runtime().get_time();
   reply.server_time = now - request.arrival_time;
   reply.advice = host_.get_disk_scheduler().get_advice(request.header.volume, now);
@@ -390,7 +395,8 @@ bool Primary::has_deferred_write() const {
 }
 
 bool Primary::awaits_spare_space() const {
-  return (has_deferred_write() || fence_.get_rollback_snapshot() != 0) && log_.is_buddy_limited();
+  return (has_deferred_write() || reservation_.get_rollback_snapshot() != 0) &&
+         log_.is_buddy_limited();
 }
 
 SpaceShortage Primary::get_space_shortage() const {
@@ -445,7 +451,7 @@ void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) 
     merge_cache_.release(append_queue_.front().header);
     append_queue_.pop_front();
   }
-  std::erase_if(change_queue_, try_refuse);
+  std::erase_if(held_queries_, [&](const auto& query) { return try_refuse(query.request); });
   std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
   std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second.request); });
   std::erase_if(unconfirmed_replies_,

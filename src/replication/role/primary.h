@@ -4,9 +4,11 @@
 #include <list>
 
 #include "replication/lineage/lineage_executor.h"
-#include "replication/role/attach_fence.h"
+#include "replication/role/access_gate.h"
 #include "replication/role/merge_cache.h"
 #include "replication/role/primary_log.h"
+#include "replication/role/read_barrier.h"
+#include "replication/role/reconnect_notifier.h"
 
 namespace buddy {
 
@@ -50,11 +52,16 @@ class Primary {
     PendingRequest request;
     // See PrimaryLog::request_confirmation. Only a request without a log entry has one.
     uint64_t confirmation_number = 0;
-    uint64_t attach_generation = 0;  // Of a query: the committed one at its arrival.
   };
 
   struct CommitWaiter : Waiter {
     Sequence sequence = 0;
+    Answer answer;  // Unless the request is a query.
+  };
+
+  struct HeldQuery {
+    PendingRequest request;
+    uint64_t hold_count = 0;  // The barrier's at the query's arrival.
   };
 
   struct UnconfirmedReply : Waiter {
@@ -67,9 +74,11 @@ class Primary {
   bool has_deferred_write() const;
   ReplyStatus validate_request(const PendingRequest& request);
   ReplyStatus check_snapshot(Sequence snapshot) const;
-  void change_attachment(PendingRequest request);
+  Answer decide_control_request(const PendingRequest& request);
+  void handle_control_request(PendingRequest request);
   void report_contested_volume(VolumeId volume);
-  void scan_for_writes(Sequence since);
+  void admit_query(PendingRequest request);
+  void admit_held_queries();
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
   bool try_append(PendingRequest& request);
@@ -96,19 +105,20 @@ class Primary {
   ReplicaHost& host_;
   const VolumeView& view_;
   PrimaryLog log_;
-  AttachFence fence_;
+  AttachmentLog attachments_;
+  Reservation reservation_;
+  AccessGate gate_;
+  ReadBarrier barrier_;
+  ReconnectNotifier notifier_;
   VolumeReader reader_;
   MergeCache merge_cache_;
   LineageExecutor lineage_;
 
   std::deque<PendingRequest> append_queue_;
-  // See AttachFence::awaits_client_record. With refusals instead, the opens of readers could starve
-  // another gateway, which would then ask for a failover.
-  std::list<PendingRequest> change_queue_;
+  std::list<HeldQuery> held_queries_;
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
-  bool is_scanning_ = false;
   MonotonicTime deferral_expiry_ = MonotonicTime::min();
   MonotonicTime next_contest_report_time_ = MonotonicTime::min();
   std::deque<UnconfirmedReply> unconfirmed_replies_;  // Ascending by confirmation_number.

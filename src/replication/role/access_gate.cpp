@@ -1,0 +1,161 @@
+#include "replication/role/access_gate.h"
+
+#include <algorithm>
+
+#include "common/seeded_bug.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxRecordedClients = 64;
+
+VolumeAccess get_access(const PendingRequest& request) {
+  return {request.header.generation, request.header.rollback_count};
+}
+
+Buffer encode_text(const std::string& text) {
+  return Buffer::copy_from(std::as_bytes(std::span(text)));
+}
+
+}  // namespace
+
+AccessGate::AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog& attachments,
+                       Reservation& reservation)
+    : runtime_(runtime),
+      clients_(clients),
+      attachments_(attachments),
+      reservation_(reservation),
+      start_time_(runtime.get_time()),
+      permit_start_time_(start_time_) {}
+
+ReplyStatus AccessGate::check_access(const PendingRequest& request) const {
+  const bool is_write = is_modification(request.header.operation);
+  const AccessDecision decision = (is_write ? check_write : check_read)(
+      attachments_.get_table(), request.client, get_access(request));
+  const bool is_refused =
+      decision == AccessDecision::kFenced || decision == AccessDecision::kReadOnly;
+  if (is_refused && !is_bug_seeded("attach_generation_is_ignored")) {
+    if (!attachments_.is_committed()) return ReplyStatus::kUnavailable;
+    return decision == AccessDecision::kFenced ? ReplyStatus::kFenced
+                                               : ReplyStatus::kAttachedElsewhere;
+  }
+  const bool is_blocked = is_write ? reservation_.is_in_force() : reservation_.are_reads_blocked();
+  return is_blocked ? ReplyStatus::kRollingBack : ReplyStatus::kOk;
+}
+
+ReplyStatus AccessGate::check_request(const PendingRequest& request) {
+  const ReplyStatus status = check_access(request);
+  if (status != ReplyStatus::kOk || request.header.generation == 0) return status;
+  if (!connection_numbers_.contains(request.header.generation)) {
+    std::erase_if(connection_numbers_, [this](const auto& entry) {
+      return find_by_generation(attachments_.get_table(), entry.first) == nullptr;
+    });
+  }
+  uint64_t& highest_number = connection_numbers_[request.header.generation];
+  if (request.header.connection_number < highest_number &&
+      !is_bug_seeded("connection_number_is_ignored"))
+    return ReplyStatus::kSuperseded;
+  highest_number = request.header.connection_number;
+  return ReplyStatus::kOk;
+}
+
+bool AccessGate::try_promote_writer(const PendingRequest& write) {
+  const proto::AttachmentTable& table = attachments_.get_table();
+  if (check_write(table, write.client, get_access(write)) != AccessDecision::kNeedsPromotion)
+    return true;
+  if (!attachments_.can_append()) return false;
+  attachments_.append_table(admit_first_write(table, get_access(write)));
+  return true;
+}
+
+Answer AccessGate::change_attachments(const PendingRequest& request) {
+  proto::AttachmentChange change;
+  if (!change.ParseFromArray(request.data.data(), static_cast<int>(request.data.size())))
+    return {ReplyStatus::kInvalidRequest};
+  if (reservation_.is_in_force() && !change.has_inspect()) return {ReplyStatus::kRollingBack};
+  if (!record_change(request)) return {ReplyStatus::kSuperseded};
+  expire_permit();
+  const auto probe = [&](ClientId client) { return probe_client(client, request); };
+  const ChangeDecision decision =
+      decide_change(attachments_.get_table(), change,
+                    {request.client, probe, [this] { return generate_secret(); }});
+  Buffer payload = encode_text(decision.result.SerializeAsString());
+  switch (decision.action) {
+    case ChangeDecision::Action::kWaitForLiveness:
+      return {ReplyStatus::kWaitingForClient};
+    case ChangeDecision::Action::kRepeatWithVersion:
+      return {ReplyStatus::kVersionMismatch, std::move(payload)};
+    case ChangeDecision::Action::kCommit:
+      if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
+      attachments_.append_table(decision.table);
+      break;
+    case ChangeDecision::Action::kReply:
+      break;
+  }
+  if (change.has_allow_handover() && decision.result.error_code() == 0)
+    permit_start_time_ = runtime_.get_time();
+  return {ReplyStatus::kOk, std::move(payload)};
+}
+
+Answer AccessGate::reserve_volume(const PendingRequest& request, uint64_t number) {
+  if (reservation_.is_in_force() && !reservation_.is_unused(number))
+    return {ReplyStatus::kRollingBack};
+  if (!record_change(request)) return {ReplyStatus::kSuperseded};
+  if ((request.header.flags & kForceFlag) == 0) {
+    const Result<> unattached = check_unattached(
+        attachments_.get_table(), [&](ClientId client) { return probe_client(client, request); });
+    if (!unattached && is_retryable(unattached.error().code))
+      return {ReplyStatus::kWaitingForClient};
+    if (!unattached)
+      return {ReplyStatus::kAttachedElsewhere, encode_text(unattached.error().message)};
+  }
+  // A repetition does not extend it. Of several requesters, the controller admits one.
+  if (!reservation_.is_in_force()) {
+    if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
+    reservation_.begin_reservation(number);
+  }
+  const ReservationReport report{number, attachments_.get_table().version()};
+  return {ReplyStatus::kOk, Buffer::copy_from(encode_struct(report))};
+}
+
+void AccessGate::expire_permit() {
+  const proto::AttachmentTable& table = attachments_.get_table();
+  if (!table.is_handover_allowed() || table.handover_timeout_seconds() == 0) return;
+  const std::chrono::seconds timeout(table.handover_timeout_seconds());
+  if (runtime_.get_time() >= permit_start_time_ + timeout && !reservation_.is_in_force() &&
+      attachments_.can_append()) {
+    attachments_.append_table(expire_handover(table));
+  }
+}
+
+bool AccessGate::record_change(const PendingRequest& request) {
+  auto& numbers = change_connection_numbers_;
+  const auto previous =
+      std::ranges::find(numbers, request.client, &std::pair<ClientId, uint64_t>::first);
+  if (previous != numbers.end()) {
+    if (request.header.connection_number < previous->second) return false;
+    numbers.erase(previous);
+  } else if (numbers.size() == kMaxRecordedClients) {
+    numbers.erase(numbers.begin());
+  }
+  numbers.emplace_back(request.client, request.header.connection_number);
+  return true;
+}
+
+Liveness AccessGate::probe_client(ClientId client, const PendingRequest& request) const {
+  const ClientPresence presence = clients_.probe_client(client);
+  if (presence == ClientPresence::kConnected) return Liveness::kAlive;
+  // A live client needs time to connect to a new primary.
+  const bool may_be_alive = presence != ClientPresence::kAbsent ||
+                            runtime_.get_time() < start_time_ + kClientPresenceTimeout;
+  return may_be_alive && (request.header.flags & kWaitExpiredFlag) == 0 ? Liveness::kUnknown
+                                                                        : Liveness::kAbsent;
+}
+
+uint64_t AccessGate::generate_secret() const {
+  uint64_t secret = 0;
+  runtime_.generate_secret(std::as_writable_bytes(std::span(&secret, 1)));
+  return secret;
+}
+
+}  // namespace buddy

@@ -1,0 +1,59 @@
+#pragma once
+
+// Applies attachment_rules.h to the requests of one epoch, and refuses the attempts that their
+// client has abandoned.
+
+#include <map>
+#include <vector>
+
+#include "attachment/attachment_rules.h"
+#include "replication/lineage/reservation.h"
+
+namespace buddy {
+
+// A final one may be sent only once the newest attach entry is committed.
+struct Answer {
+  ReplyStatus status = ReplyStatus::kOk;
+  Buffer payload;
+};
+
+class AccessGate {
+ public:
+  AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog& attachments,
+             Reservation& reservation);
+
+  // Returns kOk if the read or write may take effect now. A final refusal rests on a committed
+  // table.
+  ReplyStatus check_access(const PendingRequest& request) const;
+  // The same, but it also checks and records the connection number. A write is checked on arrival
+  // and again when it enters the log.
+  ReplyStatus check_request(const PendingRequest& request);
+  // Appends the entry that must precede a client's first write. Returns false if the log is full.
+  bool try_promote_writer(const PendingRequest& write);
+
+  Answer change_attachments(const PendingRequest& request);
+  Answer reserve_volume(const PendingRequest& request, uint64_t number);
+  // Revokes a handover permit whose timeout has passed.
+  void expire_permit();
+
+ private:
+  // Returns false if the client has sent a later change.
+  bool record_change(const PendingRequest& request);
+  Liveness probe_client(ClientId client, const PendingRequest& request) const;
+  uint64_t generate_secret() const;
+
+  Runtime& runtime_;
+  ClientDirectory& clients_;
+  AttachmentLog& attachments_;
+  Reservation& reservation_;
+  const MonotonicTime start_time_;
+  // Servers share no clock, so each epoch counts the permit's timeout from its own start.
+  MonotonicTime permit_start_time_;
+  // The highest connection number, by generation.
+  std::map<uint64_t, uint64_t> connection_numbers_;
+  // The same for the changes of recent clients, oldest first. The table's version cannot reject an
+  // abandoned change if its client's later one has changed nothing.
+  std::vector<std::pair<ClientId, uint64_t>> change_connection_numbers_;
+};
+
+}  // namespace buddy

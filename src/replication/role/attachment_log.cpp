@@ -1,0 +1,63 @@
+#include "replication/role/attachment_log.h"
+
+#include <algorithm>
+
+#include "attachment/attachment_rules.h"
+#include "common/check.h"
+
+namespace buddy {
+namespace {
+
+// Tables do not count towards kMaxTailBytes, so this bounds the size of a prepare.
+constexpr ptrdiff_t kMaxUncommittedEntries = 16;
+
+const LogEntry* find_last_attach_entry(const CopyState& copy) {
+  const auto entry =
+      std::ranges::find(copy.tail.rbegin(), copy.tail.rend(), EntryKind::kAttach, &LogEntry::kind);
+  return entry == copy.tail.rend() ? nullptr : &*entry;
+}
+
+}  // namespace
+
+const AttachmentState& get_newest_attachment_state(const CopyState& copy) {
+  const LogEntry* entry = find_last_attach_entry(copy);
+  return entry == nullptr ? copy.attachment : entry->attachment;
+}
+
+AttachmentLog::AttachmentLog(PrimaryLog& log) : log_(log) {
+  if (const LogEntry* entry = find_last_attach_entry(log.get_copy())) sequence_ = entry->sequence;
+  load_state(get_newest_attachment_state(log.get_copy()));
+}
+
+bool AttachmentLog::can_append() const {
+  return std::ranges::count(log_.get_copy().tail, EntryKind::kAttach, &LogEntry::kind) <
+             kMaxUncommittedEntries &&
+         log_.can_append(EntryKind::kAttach, 0);
+}
+
+void AttachmentLog::append_table(const proto::AttachmentTable& table) {
+  AttachmentState state = state_;
+  state.table = encode_table(table);
+  append_state(std::move(state));
+}
+
+void AttachmentLog::append_state(AttachmentState state) {
+  load_state(std::move(state));
+  sequence_ = log_.append({.kind = EntryKind::kAttach, .attachment = state_});
+}
+
+void AttachmentLog::load_state(AttachmentState state) {
+  state_ = std::move(state);
+  std::optional<proto::AttachmentTable> table = decode_table(state_.table);
+  CHECK(table.has_value());
+  table_ = std::move(*table);
+  writable_generations_.clear();
+  for (const proto::Attachment& attachment : table_.attachments()) {
+    const AccessDecision decision = check_write(table_, ClientId{attachment.client()},
+                                                {attachment.generation(), table_.rollback_count()});
+    if (decision == AccessDecision::kAllowed || decision == AccessDecision::kNeedsPromotion)
+      writable_generations_.push_back(attachment.generation());
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "attachment/attachment_table.h"
+#include "replication/role/primary_log.h"
+
+namespace buddy {
+
+// The state after the last entry of `copy`, which may be uncommitted.
+const AttachmentState& get_newest_attachment_state(const CopyState& copy);
+
+// A primary's attach entries. Every getter describes the end of the log.
+class AttachmentLog {
+ public:
+  explicit AttachmentLog(PrimaryLog& log);
+
+  const AttachmentState& get_state() const { return state_; }
+  const proto::AttachmentTable& get_table() const { return table_; }
+  // Those with which a write would be admitted.
+  const std::vector<uint64_t>& get_writable_generations() const { return writable_generations_; }
+  // Of the last attach entry, or 0 if that was committed before this epoch.
+  Sequence get_sequence() const { return sequence_; }
+  bool is_committed() const { return sequence_ <= log_.get_copy().watermark; }
+
+  // A full disk does not prevent it.
+  bool can_append() const;
+  // Keeps the rest of the state.
+  void append_table(const proto::AttachmentTable& table);
+  void append_state(AttachmentState state);
+
+ private:
+  void load_state(AttachmentState state);
+
+  PrimaryLog& log_;
+  AttachmentState state_;
+  proto::AttachmentTable table_;
+  std::vector<uint64_t> writable_generations_;
+  Sequence sequence_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,87 @@
+#include "replication/role/read_barrier.h"
+
+#include <algorithm>
+
+#include "common/seeded_bug.h"
+
+namespace buddy {
+namespace {
+
+// Blocks that share a bucket only cause needless refusals and holds.
+constexpr uint64_t kBucketBlocks = 16;
+constexpr uint64_t kBucketCount = 2048;
+
+// The buckets of a range are consecutive, modulo kBucketCount.
+struct BucketRange {
+  explicit BucketRange(BlockRange range)
+      : first(range.first_block / kBucketBlocks),
+        count(std::min(divide_rounding_up(range.get_end_block(), kBucketBlocks) - first,
+                       kBucketCount)) {}
+
+  bool contains(uint64_t bucket) const { return (bucket - first) % kBucketCount < count; }
+  bool overlaps(const BucketRange& other) const {
+    return contains(other.first) || other.contains(first);
+  }
+
+  uint64_t first;
+  uint64_t count;
+};
+
+}  // namespace
+
+bool ReadBarrier::must_hold_read(BlockRange range, uint64_t hold_count) {
+  if (holds_.empty() || is_bug_seeded("refused_write_holds_no_read")) return false;
+  const MonotonicTime now = runtime_.get_time();
+  std::erase_if(holds_, [now](const Hold& hold) { return now >= hold.deadline; });
+  return std::ranges::any_of(holds_, [&](const Hold& hold) {
+    return hold.number <= hold_count && BucketRange(hold.range).overlaps(BucketRange(range));
+  });
+}
+
+// A generation that becomes writable later has been opened after this read.
+void ReadBarrier::record_read(uint64_t generation, BlockRange range,
+                              const std::vector<uint64_t>& writable_generations) {
+  std::erase_if(last_reads_, [&](const auto& entry) {
+    return std::ranges::count(writable_generations, entry.first) == 0;
+  });
+  ++read_count_;
+  const BucketRange buckets(range);
+  for (const uint64_t writer : writable_generations) {
+    // The connection number orders the requests of one generation.
+    if (writer == generation) continue;
+    std::vector<uint64_t>& last_reads = last_reads_.try_emplace(writer, kBucketCount).first->second;
+    for (uint64_t index = 0; index < buckets.count; ++index)
+      last_reads[(buckets.first + index) % kBucketCount] = read_count_;
+  }
+}
+
+bool ReadBarrier::check_write(const ClientRequest& write) {
+  const auto last_reads = last_reads_.find(write.generation);
+  if (last_reads == last_reads_.end() || is_bug_seeded("write_ignores_later_read")) return true;
+  const BucketRange buckets(get_block_range(write));
+  bool is_outdated = false;
+  for (uint64_t index = 0; index < buckets.count; ++index)
+    is_outdated |= last_reads->second[(buckets.first + index) % kBucketCount] > write.read_count;
+  if (!is_outdated) return true;
+  const MonotonicTime deadline = runtime_.get_time() + kHoldTimeout;
+  if (const auto hold = find_hold(write); hold != holds_.end()) {
+    hold->deadline = deadline;
+  } else if (holds_.size() < kMaxRequestsInFlight) {
+    holds_.push_back({++hold_count_, write.generation, get_block_range(write), deadline});
+  }
+  return false;
+}
+
+void ReadBarrier::end_hold(const ClientRequest& write) {
+  if (const auto hold = find_hold(write); hold != holds_.end()) holds_.erase(hold);
+}
+
+std::vector<ReadBarrier::Hold>::iterator ReadBarrier::find_hold(const ClientRequest& write) {
+  const BlockRange range = get_block_range(write);
+  return std::ranges::find_if(holds_, [&](const Hold& hold) {
+    return hold.generation == write.generation && hold.range.first_block == range.first_block &&
+           hold.range.block_count == range.block_count;
+  });
+}
+
+}  // namespace buddy

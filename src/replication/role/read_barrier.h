@@ -1,0 +1,61 @@
+#pragma once
+
+// Keeps a write that its client has given up from taking effect after another client's later read.
+// models/read_barrier.pml checks the rule, which needs no clock.
+//
+// The primary numbers the reads that another generation could overwrite, and every reply carries
+// the latest number. A write carries the number that its client has received, and is refused if a
+// later read overlaps it. Only a client that still waits for the write sends it again. The numbers
+// start at 0 in each epoch, because a request is valid in only one.
+//
+// A refusal holds the later overlapping reads until the write returns, so that a continuous reader
+// cannot starve it.
+
+#include <map>
+#include <vector>
+
+#include "replication/block_range.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+class ReadBarrier {
+ public:
+  // The longest time for which a refused write that does not return holds reads.
+  static constexpr Duration kHoldTimeout = 1s;
+
+  explicit ReadBarrier(Runtime& runtime) : runtime_(runtime) {}
+
+  uint64_t get_read_count() const { return read_count_; }
+  uint64_t get_hold_count() const { return hold_count_; }
+
+  // `hold_count` is that at the read's arrival. Later holds do not apply, so reads cannot starve.
+  bool must_hold_read(BlockRange range, uint64_t hold_count);
+  // Call it in the same step as the search for the log entries that the read must include.
+  void record_read(uint64_t generation, BlockRange range,
+                   const std::vector<uint64_t>& writable_generations);
+
+  // Whether `write` may enter the log now. If not, it starts a hold.
+  bool check_write(const ClientRequest& write);
+  // Call it when `write` has entered the log.
+  void end_hold(const ClientRequest& write);
+
+ private:
+  struct Hold {
+    uint64_t number = 0;
+    uint64_t generation = 0;
+    BlockRange range;
+    MonotonicTime deadline;
+  };
+
+  std::vector<Hold>::iterator find_hold(const ClientRequest& write);
+
+  Runtime& runtime_;
+  uint64_t read_count_ = 0;
+  uint64_t hold_count_ = 0;
+  // By writable generation and bucket: the number of the last read of another generation.
+  std::map<uint64_t, std::vector<uint64_t>> last_reads_;
+  std::vector<Hold> holds_;
+};
+
+}  // namespace buddy
