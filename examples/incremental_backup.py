@@ -16,7 +16,6 @@ import os
 import subprocess
 import sys
 import urllib.parse
-import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -50,20 +49,12 @@ def open_image(path: str, bitmap: str | None = None) -> nbd.NBD:
     return handle
 
 
-def set_unique_tag(uri: str) -> str:
-    """Returns `uri` with a random tag instead of its export name's tag, if any.
+def open_snapshot(source: nbd.NBD, uri: str, earlier: str | None) -> tuple[str, str, str | None]:
+    """Connects `source`. Returns its exact URI, and the identifiers of its snapshot and `earlier`.
 
-    The gateway expects an interrupted backup to reconnect. It therefore refuses a later snapshot
-    of that name to every client that it cannot tell from that backup.
+    The export VOLUME@NAME+SNAPSHOT_ID never refers to a later snapshot of that name, so the gateway
+    need not remember an interrupted backup.
     """
-    parts = urllib.parse.urlsplit(uri)
-    path = urllib.parse.quote(urllib.parse.unquote(parts.path).partition("+")[0], safe="/@")
-    query = f"?{parts.query}" if parts.query else ""
-    return f"{parts.scheme}://{parts.netloc}{path or '/'}+backup-{uuid.uuid4().hex}{query}"
-
-
-def open_snapshot(source: nbd.NBD, uri: str, earlier: str | None) -> tuple[str, str | None]:
-    """Connects `source`. Returns the identifiers of its snapshot and of the snapshot `earlier`."""
     source.set_opt_mode(True)
     source.connect_uri(uri)
     contexts: list[str] = []
@@ -74,13 +65,19 @@ def open_snapshot(source: nbd.NBD, uri: str, earlier: str | None) -> tuple[str, 
     prefix = "buddy:snapshot" if earlier is None else f"buddy:changes:{earlier}"
     if prefix not in identifiers:
         raise BackupError(f"{uri} has no earlier snapshot '{earlier}'")
-    selected = [f"{name}:{identifiers[name]}" for name in {prefix, "buddy:snapshot"}]
-    for context in [*selected, nbd.CONTEXT_BASE_ALLOCATION]:
-        source.add_meta_context(context)
+    snapshot_id = identifiers["buddy:snapshot"]
+    export_name = f"{source.get_export_name().partition('+')[0]}+{snapshot_id}"
+    source.set_export_name(export_name)
+    context = f"{prefix}:{identifiers[prefix]}"
+    source.add_meta_context(context)
+    source.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
     source.opt_go()
-    if not all(map(source.can_meta_context, selected)):
+    if not source.can_meta_context(context):
         raise BackupError(f"a snapshot of {uri} has just been replaced")
-    return identifiers["buddy:snapshot"], earlier and identifiers[prefix]
+    parts = urllib.parse.urlsplit(uri)
+    query = f"?{parts.query}" if parts.query else ""
+    exact_uri = f"{parts.scheme}://{parts.netloc}/{urllib.parse.quote(export_name, '@+')}{query}"
+    return exact_uri, snapshot_id, earlier and identifiers[prefix]
 
 
 def list_changes(handle: nbd.NBD) -> Iterator[tuple[int, int, bool]]:
@@ -92,7 +89,7 @@ def list_changes(handle: nbd.NBD) -> Iterator[tuple[int, int, bool]]:
                             lambda name, _offset, entries, _error: replies.update({name: entries}))
         # Each list alternates lengths and flags. The two may end at different offsets.
         allocation = replies.pop(nbd.CONTEXT_BASE_ALLOCATION, [size - offset, 0])
-        changes, = (replies[name] for name in replies if not name.startswith("buddy:snapshot:"))
+        changes, = replies.values()
         while changes and allocation and offset < size:
             length = min(changes[0], allocation[0], size - offset)
             if changes[1]:
@@ -189,7 +186,7 @@ def write_backup(uri: str, earlier: str | None, backing_file: str, path: str) ->
     """The directory of `path` must contain no symbolic link."""
     source = nbd.NBD()
     try:
-        snapshot_id, earlier_id = open_snapshot(source, uri, earlier)
+        uri, snapshot_id, earlier_id = open_snapshot(source, uri, earlier)
         if earlier_id is None:
             # With any other cache mode, qemu-img flushes only at its exit, and ignores errors.
             run_qemu_img("convert", "-f", "raw", "-O", "qcow2", "-t", "writethrough", uri, path)
@@ -199,10 +196,7 @@ def write_backup(uri: str, earlier: str | None, backing_file: str, path: str) ->
         label = make_label(path, snapshot_id)
         if earlier_id is not None:
             check_chain(uri, earlier, earlier_id, path)
-        # qemu-img has opened the snapshot by its name. This read fails if the name was reused.
-        source.pread(512, 0)
     finally:
-        # Without NBD_CMD_DISC, the gateway expects a reconnect.
         with contextlib.suppress(nbd.Error):
             source.shutdown()
     add_label(path, label)
@@ -273,14 +267,13 @@ def main() -> None:
         parser.error(f"the earlier snapshot '{arguments.earlier}' needs a backing_file")
 
     try:
-        uri = set_unique_tag(arguments.uri)
         if arguments.backing_file is not None:
             check_temporary_files(arguments.output_file, arguments.backing_file)
         with lock_output(arguments.output_file):
             if os.path.lexists(arguments.output_file):
                 parser.error(f"{arguments.output_file} already exists")
             with create_output(arguments.output_file) as partial_file:
-                write_backup(uri, arguments.earlier, arguments.backing_file, partial_file)
+                write_backup(arguments.uri, arguments.earlier, arguments.backing_file, partial_file)
     except (BackupError, nbd.Error, subprocess.CalledProcessError, OSError, ValueError) as error:
         sys.exit(f"{parser.prog}: {error}")
 

@@ -15,7 +15,7 @@ lint_packages=(clang-format clang-tidy-22 flake8 git libclang-rt-22-dev mypy)
 test_packages=(
   btrfs-progs chromium dpkg-dev file fio libfaketime libgmock-dev libgtest-dev libnbd-bin make
   patchelf procps prometheus python3-libnbd python3-pytest python3-pytest-xdist qemu-system-common
-  qemu-utils socat xfsprogs xz-utils
+  qemu-system-x86 qemu-utils socat xfsprogs xz-utils
 )
 test_packages+=(chromium-driver dnsmasq-base python3-selenium)
 model_packages=(gcc spin)

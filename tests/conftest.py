@@ -1,5 +1,6 @@
 """Fixtures of the end-to-end tests. Each test has its own clusters, so `pytest -n` is safe."""
 
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -9,7 +10,9 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
+from gateways import Gateway  # noqa: E402
 from harness import MIB, Cluster  # noqa: E402
+from virtual_machines import create_vm_starter  # noqa: E402
 
 
 def pytest_collection_modifyitems(items):
@@ -22,6 +25,36 @@ def scratch_directory():
     """Unlike tmp_path, it is short enough for Unix sockets and is deleted after the test."""
     with tempfile.TemporaryDirectory(prefix="buddy-test-") as directory:
         yield Path(directory)
+
+
+@pytest.fixture
+def disk(cluster):
+    return cluster.create_volume("disk")
+
+
+@pytest.fixture
+def gateway(cluster, disk):
+    with Gateway(cluster, name="host-a") as started:
+        yield started
+
+
+@pytest.fixture
+def other_gateway(cluster, disk):
+    with Gateway(cluster, name="host-b") as started:
+        yield started
+
+
+@pytest.fixture
+def start_vm(cluster, scratch_directory):
+    with create_vm_starter(cluster, scratch_directory) as start:
+        yield start
+
+
+@pytest.fixture
+def exit_stack():
+    """Ends its contexts before the fixtures that precede it in the test's parameters."""
+    with contextlib.ExitStack() as stack:
+        yield stack
 
 
 @pytest.fixture

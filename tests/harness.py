@@ -16,6 +16,7 @@ KIB = 1024
 MIB = 1024 * KIB
 GIB = 1024 * MIB
 SECTOR = b"data" * 128
+GATEWAY_NAME = "gateway-1"
 
 
 def is_stopped(process_id):
@@ -53,6 +54,10 @@ def get_error(result):
     assert result.stdout == ""
     assert result.stderr.startswith("error: ") and result.stderr.count("\n") == 1, result.stderr
     return result.stderr
+
+
+def is_bare_name(export_name):
+    return "+" not in export_name and "@" not in export_name
 
 
 @contextlib.contextmanager
@@ -157,8 +162,34 @@ class Cluster:
     def get_uri(self, volume_name):
         return f"nbd+unix:///{volume_name}?socket={self.socket}"
 
-    def connect(self, volume_name):
-        return connect_uri(self.get_uri(volume_name))
+    def attach_volume(self, volume_name, *options, name="test", gateway=GATEWAY_NAME):
+        """Returns the export name of the attachment's token."""
+        return self.run_json("volume", "attach", volume_name, "--name", name, "--gateway", gateway,
+                             *options)["export"]
+
+    def get_roles(self, volume_name):
+        """Returns the sorted roles of the volume's attachments."""
+        return sorted(entry["role"] for entry in self.get_volume(volume_name)["attachments"])
+
+    def wait_for_roles(self, volume_name, *roles):
+        wait_until(lambda: self.get_roles(volume_name) == list(roles), f"the roles are {roles}")
+
+    def open_export(self, export_name):
+        """Returns a libnbd handle. A bare name gets a token, whose earlier connection closes."""
+        if is_bare_name(export_name):
+            export_name = self.attach_volume(export_name, "--preempt")
+        handle = nbd.NBD()
+        handle.connect_uri(self.get_uri(export_name))
+        return handle
+
+    @contextlib.contextmanager
+    def connect(self, export_name):
+        """As open_export, but disconnects and detaches afterwards."""
+        handle = self.open_export(export_name)
+        yield handle
+        handle.shutdown()
+        if is_bare_name(export_name):
+            self.run("volume", "detach", export_name, "test")
 
     def write_volume(self, name, data, offset=0):
         with self.connect(name) as handle:
@@ -166,9 +197,14 @@ class Cluster:
                 handle.pwrite(data[start:start + 4 * MIB], offset + start)
 
     def read_volume(self, name, length, offset=0):
-        with self.connect(name) as handle:
+        with self.connect(f"{name}+ro" if is_bare_name(name) else name) as handle:
             return b"".join(handle.pread(min(4 * MIB, length - start), offset + start)
                             for start in range(0, length, 4 * MIB))
+
+    def read_byte(self, name):
+        """Returns the value with which the first block is filled."""
+        (byte,) = set(self.read_volume(name, 4 * KIB))
+        return byte
 
     def print_logs(self, line_count=25):
         for path in sorted((self.directory / "logs").glob("*.log")):

@@ -2,7 +2,10 @@
 
 import contextlib
 import json
+import re
 import subprocess
+
+import nbd
 
 # How long QEMU retries before a test concludes that it is refused.
 REFUSAL_SECONDS = 2
@@ -44,6 +47,22 @@ def try_write(uri, byte):
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
+def try_connect(uri):
+    """Returns a writable handle, or None where QEMU would repeat its reconnect."""
+    handle = nbd.NBD()
+    with contextlib.suppress(nbd.Error):
+        handle.connect_uri(uri)
+        return handle.shutdown() if handle.is_read_only() else handle
+    return None
+
+
+def get_refusal(uri):
+    """Returns the message of a handshake that the gateway must refuse by its policy."""
+    result = subprocess.run(["qemu-img", "info", "-f", "raw", uri], capture_output=True, text=True)
+    assert result.returncode != 0 and "Denied by server" in result.stderr, result
+    return result.stderr
+
+
 class QemuIo:
     """An interactive qemu-io, which reconnects and resends as a guest's QEMU does."""
 
@@ -68,6 +87,18 @@ class QemuIo:
 
     def write(self, byte):
         return "wrote 4096/4096" in self.run(f"write -P {byte} 0 4k")
+
+    def read(self):
+        """Returns the first byte, or None after an error."""
+        match = re.search(r"00000000:  (..)", self.run("read -v 0 512"))
+        return match and int(match[1], 16)
+
+    def quit(self):
+        self.process.communicate("quit\n")
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
 
 
 @contextlib.contextmanager

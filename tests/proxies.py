@@ -5,24 +5,20 @@ import copy
 import os
 import signal
 import sys
-import threading
 from pathlib import Path
 
 import threaded_proxy
+from gateways import list_children
 from harness import wait_until
 from nbd_tools import start_tool
 
 
-def list_children(proxy):
-    pid = proxy.process.pid
-    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
-
-
 @contextlib.contextmanager
-def start_proxy_program(target, make_command):
-    """`make_command` takes the proxy's address."""
+def start_proxy_program(target, make_command, suffix="p"):
+    """`make_command` takes the proxy's address, which is the target's with `suffix`."""
     proxy = copy.copy(target)
-    proxy.address += "p"
+    proxy.address += suffix
+    Path(proxy.address).unlink(missing_ok=True)
     with start_tool(*make_command(proxy.address), start_new_session=True) as proxy.process:
         try:
             wait_until(proxy.is_listening, "the proxy listens")
@@ -32,30 +28,17 @@ def start_proxy_program(target, make_command):
             os.killpg(proxy.process.pid, signal.SIGKILL)
 
 
-def start_proxy(target, should_execute_relay=False):
-    """Forks for each connection, and may then execute another program, as inetd does."""
+def start_proxy(target, relay_command=None, suffix="p"):
+    """Forks for each connection, and may then execute `relay_command`, as inetd does."""
     upstream = f"UNIX-CONNECT:{target.address}"
-    if should_execute_relay:
-        upstream = f"EXEC:socat STDIO {target.address},nofork"
+    if relay_command:
+        upstream = f"EXEC:{relay_command} {target.address},pipes"
     return start_proxy_program(
-        target, lambda address: ["socat", f"UNIX-LISTEN:{address},fork,unlink-early", upstream])
+        target, lambda address: ["socat", f"UNIX-LISTEN:{address},fork", upstream], suffix)
 
 
-def start_single_process_proxy(*targets):
+def start_single_process_proxy(*targets, suffix="p"):
     """Forwards each connection to the first target that is running."""
     return start_proxy_program(targets[0], lambda address: [
-        sys.executable, threaded_proxy.__file__, address, *(each.address for each in targets)])
-
-
-@contextlib.contextmanager
-def start_threaded_proxy(gateway):
-    """Runs in this process. `upstreams` are its sockets to the gateway."""
-    proxy = copy.copy(gateway)
-    proxy.address += "t"
-    with threaded_proxy.create_proxy_server(proxy.address, [gateway.address]) as server:
-        proxy.upstreams = server.upstreams
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield proxy
-        finally:
-            server.shutdown()
+        sys.executable, threaded_proxy.__file__, address, *(each.address for each in targets)],
+        suffix)

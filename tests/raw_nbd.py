@@ -1,5 +1,6 @@
 """An NBD client that sends each option and command separately, and awaits no reply unasked."""
 
+import contextlib
 import socket
 import struct
 
@@ -7,6 +8,7 @@ OPTION_MAGIC = b"IHAVEOPT"
 REQUEST_MAGIC = 0x25609513
 OPTION_GO, OPTION_STRUCTURED_REPLY, OPTION_SET_META_CONTEXT = 7, 8, 10
 REPLY_ACK = 1
+REPLY_HEADER_BYTES = 16
 FIRST_ERROR_REPLY = 1 << 31
 COMMAND_READ, COMMAND_WRITE, COMMAND_DISCONNECT = 0, 1, 2
 
@@ -37,6 +39,13 @@ class RawClient:
             data += chunk
         return data
 
+    def count_remaining_bytes(self):
+        size_bytes = 0
+        with contextlib.suppress(ConnectionResetError):
+            while data := self.socket.recv(1 << 20):
+                size_bytes += len(data)
+        return size_bytes
+
     def run_option(self, option, data=b""):
         """Returns whether the gateway has acknowledged it."""
         self.socket.sendall(OPTION_MAGIC + struct.pack(">II", option, len(data)) + data)
@@ -58,4 +67,4 @@ class RawClient:
 
     def receive_error_number(self):
         """Of the next simple reply."""
-        return struct.unpack(">4xI8x", self.receive_bytes(16))[0]
+        return struct.unpack(">4xI8x", self.receive_bytes(REPLY_HEADER_BYTES))[0]

@@ -219,11 +219,9 @@ def test_chain_grows_although_its_relative_paths_exceed_path_max(backups):
         previous = [f"day{index}", path]
 
 
-@pytest.mark.parametrize("export", ["disk@monday", "disk@monday+backup"])
-def test_interrupted_backup_does_not_block_a_later_snapshot_with_its_name(backups, export):
-    cluster, output_file = backups.cluster, backups.directory / "monday"
-    # With this policy, an untagged client is anonymous, as one on another host is.
-    with Gateway(cluster, multi_connection="never") as gateway:
+def test_interrupted_backup_does_not_block_a_later_snapshot_with_its_name(backups):
+    cluster, output_file, export = backups.cluster, backups.directory / "monday", "disk@monday"
+    with Gateway(cluster, direct_clients=[]) as gateway:
         # A reader with the same export name leaves without NBD_CMD_DISC, and may reconnect.
         nbd.NBD().connect_uri(gateway.get_uri(export))
         command = ["/usr/bin/python3", SCRIPT, gateway.get_uri(export), output_file]

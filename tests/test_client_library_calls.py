@@ -185,3 +185,13 @@ def test_empty_callback_is_refused(start_client):
     client.attach_volume("disk")
     assert client.call_method("write_with_empty_callback", "disk") == "kInvalidArgument"
     assert client.call_method("destroy", "disk") == "ok"
+
+
+def test_detach_is_repeated_while_the_cluster_is_silent(cluster, start_client):
+    client = start_client(io_timeout_seconds=5)
+    client.attach_volume("disk")
+    names = [*cluster.get_processes("server"), *cluster.get_processes("controller")]
+    cluster.pause(*names)
+    results = [client.call_method("detach", "disk") for _ in range(2)]
+    cluster.resume(*names)
+    assert results == ["kTimeout", "kTimeout"]

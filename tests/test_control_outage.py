@@ -21,7 +21,7 @@ def test_new_client_opens_a_healthy_volume_without_the_control_plane(create_clus
                    cluster.get_uri("disk")]
         return subprocess.run(command, capture_output=True).returncode == 0
 
-    with cluster.connect("disk") as handle:
+    with cluster.connect("disk+ro") as handle:
         handle.pread(len(SECTOR), 0)
         assert try_read()
         cluster.kill(*cluster.get_processes("controller"))

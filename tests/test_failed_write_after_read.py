@@ -11,18 +11,12 @@ import pytest
 from harness import SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
-from nbd_tools import start_tool
+from nbd_tools import start_tool, try_connect
 from partitions import get_hosts, start_partitionable_cluster
 from promises.private_network import NAMESPACE_DIRECTORY
 from test_client_library_calls import LibraryClient, shell_program  # noqa: F401
 
 IO_TIMEOUT_SECONDS = 1
-
-
-def open_writable_export(cluster):
-    handle = nbd.NBD()
-    handle.connect_uri(cluster.get_uri("disk"))
-    return handle.shutdown() if handle.is_read_only() else handle
 
 
 @pytest.mark.parametrize("is_reader_another_client", [
@@ -42,7 +36,7 @@ def test_failed_write_never_follows_a_later_read(create_cluster, shell_program, 
                     cluster.config, IO_TIMEOUT_SECONDS, stdin=PIPE, stdout=PIPE) as process:
         writer = LibraryClient(process)
         writer.attach_volume("disk")
-        with cluster.connect("disk") as reader:
+        with cluster.connect("disk+ro") as reader:
             with network.drop_packets({writer_host}, get_hosts(cluster, "server")):
                 assert writer.call_method("write", "disk") == "kTimeout"
                 first_data = reader.pread(len(SECTOR), 0)
@@ -75,7 +69,8 @@ def test_failed_write_of_a_killed_writer_spares_its_successor(
             if has_failed_write:
                 assert writer.call_method("write", "disk") == "kTimeout"
             process.kill()
-            guest = wait_until(lambda: open_writable_export(cluster), "a guest may write", 20)
+            guest = wait_until(lambda: try_connect(cluster.get_uri("disk")), "a guest may write",
+                               20)
             assert guest.pread(len(SECTOR), 0) == SECTOR
     time.sleep(10)
     is_unchanged = guest.pread(len(SECTOR), 0) == SECTOR

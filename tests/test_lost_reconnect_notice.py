@@ -18,11 +18,10 @@ def test_successful_resize_closes_the_connection_of_the_holder(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
     cluster.create_volume("disk", "1M")
     hosts = get_hosts(cluster, "gateway"), get_hosts(cluster, "server")
-    holder, reader = nbd.NBD(), nbd.NBD()
-    holder.connect_uri(cluster.get_uri("disk+holder"))
+    holder, reader = cluster.open_export("disk"), nbd.NBD()
     holder.pwrite(SECTOR, 0)
     with Gateway(cluster) as slow_gateway:
-        reader.connect_uri(slow_gateway.get_uri("disk+reader"))
+        reader.connect_uri(slow_gateway.get_uri("disk+ro"))
         time.sleep(4)  # The primary has stopped waiting for the clients of an earlier epoch.
         slow_gateway.process.send_signal(signal.SIGSTOP)
         with start_tool(BUDDY, "volume", "resize", "disk", "--size", "2M", "--reconnect",

@@ -69,12 +69,13 @@ def test_resize_under_load_exposes_zeroed_space(cluster):
         assert volume["size_bytes"] == 16 * MIB
 
         def get_export_size():
-            with cluster.connect("disk0") as handle:
+            with cluster.connect("disk0+ro") as handle:
                 return handle.get_size()
 
         wait_until(lambda: get_export_size() == 16 * MIB, "a new connection sees the new size")
-        cluster.write_volume("disk0", SECTOR, 16 * MIB - 512)
-        assert cluster.read_volume("disk0", MIB, 15 * MIB) == bytes(MIB - 512) + SECTOR
+        assert cluster.read_volume("disk0", MIB, 15 * MIB) == bytes(MIB)
+    cluster.write_volume("disk0", SECTOR, 16 * MIB - 512)
+    assert cluster.read_volume("disk0", MIB, 15 * MIB) == bytes(MIB - 512) + SECTOR
 
 
 def test_delete_returns_the_space(cluster):

@@ -7,9 +7,9 @@ import time
 import nbd
 import pytest
 
-from gateways import get_gateway_name, start_second_gateway, try_connect
+from gateways import Gateway, get_gateway_name
 from harness import KIB, MIB, connect_uri, wait_until
-from nbd_tools import get_reconnecting_options, run_tool, start_tool, try_write
+from nbd_tools import get_reconnecting_options, start_qemu, start_tool, try_connect
 
 
 @pytest.mark.parametrize("block_size, queue_depth, size",
@@ -20,9 +20,8 @@ def test_fio_verifies_across_kill_of_primary(cluster, scratch_directory, block_s
     cluster.wait_until_healthy()
     before = cluster.get_volume("disk")
     # The rate keeps fio writing for 4 s, however fast the machine is.
-    with (start_second_gateway(cluster, shared_exports=["disk"]) as socket,
-          connect_uri(f"nbd+unix:///disk?socket={socket}") as observer, start_tool(
-            "fio", "--name=verify", "--ioengine=nbd", f"--uri=nbd+unix:///disk?socket={socket}",
+    with (cluster.connect("disk+ro") as observer, start_tool(
+            "fio", "--name=verify", "--ioengine=nbd", f"--uri={cluster.get_uri('disk')}",
             "--rw=randwrite", f"--bs={block_size}", f"--iodepth={queue_depth}", f"--size={size}",
             "--verify=crc32c", "--verify_fatal=1", f"--rate=,{size // 4}",
             cwd=scratch_directory) as fio):
@@ -34,41 +33,12 @@ def test_fio_verifies_across_kill_of_primary(cluster, scratch_directory, block_s
     assert cluster.get_volume("disk")["primary"] == before["buddy"]
 
 
-def test_second_gateway_attaches_only_after_first_is_gone(cluster):
-    cluster.create_volume("disk")
-    with start_second_gateway(cluster) as socket:
-        second_uri = f"nbd+unix:///disk?socket={socket}"
-        first = try_connect(cluster.socket, "disk")
-        first.pwrite(b"1" * 512, 0)
-        assert not try_write(second_uri, 0x22)
-        run_tool("qemu-io", "-r", "-f", "raw", "-c", "read -P 0x31 0 512", second_uri)
-
-        cluster.kill(get_gateway_name(cluster))
-        wait_until(lambda: try_write(second_uri, 0x22), "the second gateway attaches")
-
-
-def test_forced_gateway_fences_paused_gateway(cluster):
-    cluster.create_volume("disk")
-    gateway = get_gateway_name(cluster)
-    first = try_connect(cluster.socket, "disk")
-    first.pwrite(b"0" * 512, 0)
-    with start_second_gateway(cluster, force_attach=True) as socket:
-        cluster.pause(gateway)
-        cookie = first.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"1" * 512)), 0)
-        second = try_connect(socket, "disk")
-        second.pwrite(b"2" * 512, 0)
-        cluster.resume(gateway)
-        with pytest.raises(nbd.Error):
-            while not first.aio_command_completed(cookie):
-                first.poll(-1)
-        assert try_connect(cluster.socket, "disk") is None
-        assert second.pread(512, 0) == b"2" * 512
-
-
-def test_immediate_reconnects_succeed(cluster):
-    cluster.create_volume("disk")
+@pytest.mark.shared_cluster
+@pytest.mark.parametrize("has_token", [False, True])
+def test_immediate_reconnects_succeed(gateway, has_token):
+    uri = gateway.get_uri(gateway.attach_volume() if has_token else "disk")
     for index in range(200):
-        with cluster.connect("disk") as handle:
+        with connect_uri(uri) as handle:
             assert handle.pread(512, 0) == bytes([index]) * 512
             handle.pwrite(bytes([index + 1]) * 512, 0)
 
@@ -83,7 +53,6 @@ def test_qemu_reconnects_across_gateway_restart(cluster, stop_method):
     with start_tool("qemu-io", "--image-opts", *commands,
                     get_reconnecting_options(cluster.socket, "disk"),
                     stdout=subprocess.DEVNULL) as qemu:
-        wait_until(lambda: cluster.get_volume("disk")["is_attached"], "qemu-io is connected")
         wait_until(lambda: any(cluster.read_volume("disk", 512)), "qemu-io has written")
         getattr(cluster, stop_method)(gateway)
         assert qemu.poll() is None
@@ -96,25 +65,26 @@ def test_qemu_reconnects_across_gateway_restart(cluster, stop_method):
 def test_open_export_serves_without_control_plane(cluster):
     cluster.create_volume("disk")
     data = random.Random(1).randbytes(MIB)
-    with cluster.connect("disk"):
-        cluster.kill(*cluster.get_processes("controller"))
-        cluster.write_volume("disk", data)
-        assert cluster.read_volume("disk", MIB) == data
+    handle = cluster.open_export("disk")
+    cluster.kill(*cluster.get_processes("controller"))
+    handle.pwrite(data, 0)
+    assert handle.pread(MIB, 0) == data
 
 
 def test_timed_out_write_never_reverts_later_write(cluster):
     cluster.create_volume("disk")
     cluster.wait_until_healthy()
     volume = cluster.get_volume("disk")
-    with start_second_gateway(cluster, io_timeout="2s") as socket:
-        first = try_connect(socket, "disk")
+    with Gateway(cluster, io_timeout="2s") as gateway:
+        uri = gateway.get_uri(gateway.attach_volume())
+        first = try_connect(uri)
         cluster.pause(volume["primary"], volume["buddy"])
         with pytest.raises(nbd.Error):
             first.pwrite(b"1" * 512, 0)
         assert not first.aio_is_ready()
 
         cluster.resume(volume["buddy"])
-        second = wait_until(lambda: try_connect(socket, "disk"), "the buddy serves")
+        second = wait_until(lambda: try_connect(uri), "the buddy serves")
         second.pwrite(b"2" * 512, 0)
         cluster.resume(volume["primary"])
         cluster.wait_until_healthy()
@@ -126,8 +96,8 @@ def test_server_takes_over_soon_after_its_own_long_pause(cluster):
     cluster.create_volume("disk")
     cluster.wait_until_healthy()
     volume = cluster.get_volume("disk")
-    with start_second_gateway(cluster, io_timeout="5s") as socket:
-        handle = try_connect(socket, "disk")
+    with Gateway(cluster, io_timeout="5s") as gateway:
+        handle = try_connect(gateway.get_uri("disk"))
         handle.pwrite(bytes(MIB), 0)
         cluster.pause(volume["buddy"])
         resume_time = time.monotonic() + 14
@@ -137,3 +107,11 @@ def test_server_takes_over_soon_after_its_own_long_pause(cluster):
         cluster.wait_until_healthy()
         cluster.kill(volume["primary"])
         assert handle.pread(512, 0) == b"1" * 512
+
+
+def test_process_reconnects_to_its_running_gateway_without_the_control_plane(cluster, gateway):
+    with start_qemu(gateway, 30) as guest:
+        assert guest.write(0x11)
+        cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+        cluster.kill(*cluster.get_processes("controller"))
+        assert guest.write(0x12)

@@ -10,6 +10,8 @@ import pytest
 from harness import GIB, KIB, MIB, wait_until
 from nbd_tools import get_map, run_tool
 
+pytestmark = pytest.mark.shared_cluster
+
 
 def create_sparse_image(path, size):
     """Has data in the first and the third MiB, and in the last sector."""
@@ -39,7 +41,7 @@ def test_image_copies_preserve_data_and_holes(cluster, scratch_directory):
 
     exports = json.loads(run_tool("nbdinfo", "--list", "--json", cluster.get_uri("")))["exports"]
     assert [export["export-name"] for export in exports] == ["first", "second"]
-    for capability in ("flush", "fua", "trim", "zero", "fast_zero", "df", "multi_conn"):
+    for capability in ("flush", "fua", "trim", "zero", "fast_zero", "df"):
         assert exports[0][f"can_{capability}"]
 
 
@@ -139,20 +141,16 @@ def test_large_thin_volume_is_trimmed_zeroed_and_mapped(cluster):
 
 def test_resize_and_delete_reach_open_export(cluster):
     cluster.create_volume("disk")
-    old_handle = nbd.NBD()
-    old_handle.connect_uri(cluster.get_uri("disk"))
+    old_handle = cluster.open_export("disk")
     old_handle.pwrite(b"x" * 512, 0)
     cluster.run("volume", "resize", "disk", "--size", "128M")
     wait_until(lambda: int(run_tool("nbdinfo", "--size", cluster.get_uri("disk"))) == 128 * MIB,
                "the new size is advertised")
-    cluster.write_volume("disk", b"y" * 512, 127 * MIB)
-    assert cluster.read_volume("disk", 512, 127 * MIB) == b"y" * 512
+    assert cluster.read_volume("disk", 512, 127 * MIB) == bytes(512)
 
     cluster.run("volume", "delete", "disk", "--force")
     cluster.create_volume("disk")
-    assert cluster.read_volume("disk+new", 512) == bytes(512)
-    with pytest.raises(nbd.Error, match="policy"):  # This could be the old handle's reconnect.
-        cluster.read_volume("disk", 512)
+    assert cluster.read_volume("disk", 512) == bytes(512)
     with pytest.raises(nbd.Error):
         old_handle.pread(512, 0)
     assert not old_handle.aio_is_ready()
@@ -162,3 +160,24 @@ def test_libnbd_sends_unaligned_requests(cluster):
     cluster.create_volume("unaligned")
     cluster.write_volume("unaligned", b"abc", 4095)
     assert cluster.read_volume("unaligned", 5, 4094) == b"\0abc\0"
+
+
+def test_no_hole_provisions(cluster):
+    cluster.create_volume("disk", "4M")
+    run_tool("qemu-io", "-f", "raw", "--discard=unmap", "-c", "write -P 1 0 2M", "-c",
+             "write -z -u 0 1M", "-c", "write -z 1M 2M", cluster.get_uri("disk"))
+    assert get_map(cluster.get_uri("disk")) == [
+        (0, MIB, "hole,zero"), (MIB, 2 * MIB, "data"), (3 * MIB, MIB, "hole,zero")]
+    assert cluster.read_volume("disk", 4 * MIB) == bytes(4 * MIB)
+
+
+def test_bench_overwrites_foreign_data_only_by_force(cluster):
+    cluster.create_volume("disk", "8M")
+    arguments = ("bench", "--volume", "disk", "--prefill", "--duration", 0)
+    cluster.run(*arguments)
+    cluster.run(*arguments)
+    cluster.write_volume("disk", b"x" * 512, 7 * MIB)
+    assert f"did not write at offset_bytes={7 * MIB}" in cluster.run_failing(*arguments)
+    assert cluster.read_volume("disk", 512, 7 * MIB) == b"x" * 512
+    cluster.run(*arguments, "--force")
+    assert cluster.read_volume("disk", 512, 7 * MIB) != b"x" * 512

@@ -19,9 +19,8 @@ STALL_BOUND_SECONDS = 5
 
 def connect_volumes(cluster, names):
     """Returns a handle of each volume that has written to it."""
-    handles = {name: nbd.NBD() for name in names}
-    for name, handle in handles.items():
-        handle.connect_uri(cluster.get_uri(name))
+    handles = {name: cluster.open_export(name) for name in names}
+    for handle in handles.values():
         handle.pwrite(SECTOR, 0)
     return handles
 

@@ -23,7 +23,7 @@ def cluster(create_cluster):
 
 def test_guest_starts_and_reads_behind_a_reader_with_a_deep_queue(cluster):
     cluster.create_volume("disk", "256M", "--bandwidth", "256K")
-    with cluster.connect("disk") as reader:
+    with cluster.connect("disk+ro") as reader:
         # At the limit, these take four minutes.
         cookies = [reader.aio_pread(nbd.Buffer(256 * KIB), offset)
                    for offset in range(0, 60 * MIB, 256 * KIB)]

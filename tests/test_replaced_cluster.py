@@ -1,14 +1,12 @@
 """Controllers create a new cluster after a lost log, while the lost cluster's processes run."""
 
-import functools
 import subprocess
 
 import pytest
 
 from control_plane import bootstrap_etcd, destroy_control_plane, has_finding
 from gateways import Gateway
-from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
+from harness import SECTOR, connect_uri, wait_until
 from nbd_tools import run_tool, start_qemu, start_qemu_io, try_write
 
 
@@ -42,7 +40,7 @@ def cluster(create_cluster):
 
 
 def test_guest_never_reads_a_volume_of_another_cluster(cluster):
-    with cluster.connect("disk") as guest:
+    with connect_uri(cluster.get_uri("disk")) as guest:
         assert guest.pread(len(SECTOR), 0) == SECTOR
         replace_with_empty_cluster(cluster)
         cluster.create_volume("other", "1M")
@@ -68,7 +66,6 @@ def create_snapshot(cluster, byte):
     cluster.run("snapshot", "create", "disk@base")
 
 
-@known_bug("each cluster reuses the identifiers in a snapshot's session", is_intermittent=True)
 def test_reader_resumes_only_on_the_snapshot_of_its_cluster(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk", "1M")
@@ -87,27 +84,20 @@ def test_reader_resumes_only_on_the_snapshot_of_its_cluster(create_cluster):
         output = reader.run("read -P 0x11 0 4k")
         run_tool("qemu-io", "-r", "-f", "raw", "-c", "read -P 0x22 0 4k",
                  gateway.get_uri("disk@base"))
-    with check_known_bug():
-        assert "read failed" in output
+    assert "read failed" in output
 
 
-@known_bug("a broken session or an unanswered detach keeps the lost cluster's volume open")
-@pytest.mark.parametrize("export_name, stopped_servers", [
-    ("disk+vm", []), ("disk", ["server-1", "server-2"])], ids=["tagged", "stopped_servers"])
+@pytest.mark.parametrize("has_token, stopped_servers", [
+    (True, []), (False, ["server-1", "server-2"])], ids=["token", "stopped_servers"])
 def test_gateway_serves_the_new_cluster_after_its_guest_is_killed(
-        cluster, export_name, stopped_servers):
+        cluster, has_token, stopped_servers):
     with Gateway(cluster) as gateway:
+        export_name = gateway.attach_volume() if has_token else "disk"
         with start_qemu(gateway, export_name=export_name) as killed_guest:
             assert killed_guest.write(0x11)
             replace_with_empty_cluster(cluster)
             cluster.create_volume("other", "1M")
             for name in stopped_servers:
                 cluster.kill(name)
-        write = functools.partial(try_write, gateway.get_uri("other"), 0x22)
-        try:
-            with check_known_bug():
-                wait_until(write, "the gateway serves the new cluster", timeout_seconds=15)
-        finally:
-            gateway.stop()
-            gateway.start()
-            assert write()
+        wait_until(lambda: try_write(gateway.get_uri("other"), 0x22),
+                   "the gateway serves the new cluster", timeout_seconds=15)

@@ -177,7 +177,7 @@ def test_export_waits_for_the_current_size_and_snapshot(create_cluster):
             return handle.get_size()
 
     with concurrent.futures.ThreadPoolExecutor() as pool:
-        sizes = [pool.submit(get_size, export) for export in ("disk", "disk@daily")]
+        sizes = [pool.submit(get_size, export) for export in ("disk+ro", "disk@daily")]
         finished, _ = concurrent.futures.wait(sizes, timeout=3)
         cluster.resume(*members)
         assert [size.result() for size in sizes] == [8 * MIB] * 2

@@ -30,7 +30,6 @@ def test_volume_opens_after_its_rollback_fills_a_file_system(create_mounted_clus
     with cluster.connect("disk") as handle:
         handle.trim(VOLUME_BYTES, 0)
     cluster.wait_until_healthy()
-    wait_until(lambda: cluster.get_volume("disk")["holder"] is None, "the volume is detached")
     wait_until(lambda: can_read_volume(cluster, "disk"), "the volume is readable")
     filler = fill_file_system(cluster, buddy)
     os.truncate(filler, filler.stat().st_size - FREE_BYTES)

@@ -66,9 +66,9 @@ def test_buddy_is_replaced_although_it_answers_for_another_volume(clock_cluster,
     (scratch_directory / volume["buddy"]).touch()
     with ThreadPoolExecutor() as executor:
         writes = executor.submit(export.fill_range, 0, 64 * MIB, b"b", step_bytes=64 * KIB)
-        # Each session logs entries without data, which the buddy still stores.
+        # Each attachment logs entries without data, which the buddy still stores.
         while not wait([writes], timeout=0.3).done:
-            with clock_cluster.connect(other["name"] + "+guest"):
+            with clock_cluster.connect(other["name"]):
                 pass
     (scratch_directory / volume["buddy"]).unlink()
     assert writes.result()[0] == "ok"

@@ -6,7 +6,6 @@ import os
 import re
 import time
 
-import nbd
 
 from control_plane import (bootstrap_etcd, confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
@@ -145,38 +144,6 @@ def test_remaining_bytes_of_a_clone_are_those_of_its_snapshot(create_cluster):
     remaining_bytes = cluster.get_status()["recopy"]["remaining_bytes"]
     with check_known_bug():
         assert remaining_bytes <= 4 * MIB
-
-
-def test_first_query_shows_that_a_silent_holder_does_not_answer(create_cluster):
-    cluster = create_cluster("--servers", 2)
-    cluster.create_volume("disk")
-    handle = nbd.NBD()
-    handle.connect_uri(cluster.get_uri("disk"))
-    handle.pwrite(SECTOR, 0)
-    cluster.pause("gateway-1")
-    # Any query would make the primary probe the holder, so this cannot poll.
-    time.sleep(6)
-    holder = cluster.get_volume("disk")["holder"]
-    assert holder is None or "does not answer" in holder
-
-
-def get_holder(create_cluster):
-    cluster = create_cluster("--servers", 2)
-    cluster.create_volume("disk")
-    with cluster.connect("disk") as handle:
-        handle.pwrite(SECTOR, 0)
-        return cluster.get_volume("disk")["holder"]
-
-
-def test_holder_has_the_name_of_its_gateway(create_cluster):
-    assert get_holder(create_cluster).startswith("gateway gateway-1, ")
-
-
-@known_bug("`volume show` names the gateway, but not its NBD client")
-def test_holder_names_the_nbd_client(create_cluster):
-    holder = get_holder(create_cluster)
-    with check_known_bug():
-        assert f"(pid {os.getpid()})" in holder
 
 
 @known_bug("`load_high` does not see links", is_intermittent=True)

@@ -5,10 +5,8 @@ import select
 import subprocess
 import time
 
-import nbd
 import pytest
 
-from gateways import Gateway
 from harness import BUDDY, MIB, SECTOR, wait_until
 from namespaces import in_private_namespaces
 from nbd_tools import start_tool
@@ -19,8 +17,7 @@ from partitions import get_hosts, start_partitionable_cluster
 def test_resize_closes_the_connection_of_a_cut_off_gateway(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
     cluster.create_volume("disk", "1M")
-    handle = nbd.NBD()
-    handle.connect_uri(cluster.get_uri("disk"))
+    handle = cluster.open_export("disk")
     handle.pwrite(SECTOR, 0)
     resize_arguments = ("volume", "resize", "disk", "--size", "2M", "--reconnect")
     with network.drop_packets(get_hosts(cluster, "gateway"), get_hosts(cluster, "server")):
@@ -59,16 +56,8 @@ def test_reader_of_a_cut_off_gateway_prevents_a_rollback_after_a_failover(
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
     cluster.create_volume("disk", "1M")
     cluster.run("snapshot", "create", "disk@first")
-    writer, reader = nbd.NBD(), nbd.NBD()
-    with Gateway(cluster) as writer_gateway:
-        writer.connect_uri(writer_gateway.get_uri("disk+writer"))
-        writer.pwrite(SECTOR, 0)
-        reader.connect_uri(cluster.get_uri("disk+reader"))
-        assert reader.is_read_only()
-        writer.shutdown()
-        # Without a holder, that field names the reader's gateway.
-        wait_until(lambda: "gateway-1" in (cluster.get_volume("disk")["holder"] or ""),
-                   "the writer has detached")
+    cluster.write_volume("disk", SECTOR)
+    reader = cluster.open_export(cluster.attach_volume("disk", "--read-only"))
     volume = cluster.get_volume("disk")
     with network.drop_packets(get_hosts(cluster, "gateway"), get_hosts(cluster, unreachable_role)):
         cluster.kill(volume[failed_member])

@@ -5,7 +5,6 @@ import shutil
 import signal
 import threading
 
-import nbd
 
 from control_plane import destroy_control_plane, restore_control_plane
 from harness import KIB, get_error, run_buddy, wait_until
@@ -106,8 +105,7 @@ def test_true_vouch_reports_no_lost_writes(create_cluster):
     volume = cluster.create_volume("disk", "8M")
     controllers = list(cluster.get_processes("controller"))
     data = os.urandom(DATA_BYTES)
-    handle = nbd.NBD()
-    handle.connect_uri(cluster.get_uri("disk"))
+    handle = cluster.open_export("disk")
     handle.pwrite(data, 0)
     cluster.kill(*controllers)  # They would replace the paused buddy.
     cluster.pause(volume["buddy"])
@@ -119,7 +117,7 @@ def test_true_vouch_reports_no_lost_writes(create_cluster):
     wait_until(lambda: volume["buddy"] in cluster.run("vouch", "--dry-run", check=False).stdout,
                "the restarted server waits")
     cluster.run("vouch")
-    assert cluster.read_volume("disk+check", DATA_BYTES) == data
+    assert cluster.read_volume("disk", DATA_BYTES) == data
     cluster.start(volume["primary"])
     cluster.wait_until_healthy()
     findings = get_findings(cluster.get_status())

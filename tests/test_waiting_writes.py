@@ -95,7 +95,7 @@ def test_requests_overtake_writes_that_wait_for_spare_space(create_cluster):
     offset = VOLUME_BYTES - BLOCK_BYTES
     assert export.read_data(offset, BLOCK_BYTES) == b"a" * BLOCK_BYTES
     assert export.trim_range(offset, BLOCK_BYTES) == "ok"
-    reader = TimedExport(cluster, f"{name}+reader")
+    reader = TimedExport(cluster, f"{name}+ro")
     assert reader.read_data(offset, BLOCK_BYTES) == bytes(BLOCK_BYTES)
     assert "nor spare space" in cluster.run("volume", "show", name).stdout
     cluster.start("server-3")

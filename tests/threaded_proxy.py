@@ -8,25 +8,21 @@ import select
 import socket
 import socketserver
 import sys
-from pathlib import Path
 
 
 def create_proxy_server(address, targets):
-    """Forwards to the first target that accepts. The server's `upstreams` are those sockets."""
+    """Forwards to the first target that accepts."""
 
     def forward_bytes(downstream, *_):
         with socket.socket(socket.AF_UNIX) as upstream, contextlib.suppress(OSError):
             if all(upstream.connect_ex(target) != 0 for target in targets):
                 return
-            server.upstreams.append(upstream)
             peers = {upstream: downstream, downstream: upstream}
             while data := (source := select.select(peers, [], [])[0][0]).recv(1 << 20):
                 peers[source].sendall(data)
 
-    Path(address).unlink(missing_ok=True)
     server = socketserver.ThreadingUnixStreamServer(address, forward_bytes)
     server.daemon_threads = True
-    server.upstreams = []
     return server
 
 

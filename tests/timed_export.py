@@ -14,8 +14,7 @@ class TimedExport:
 
     def __init__(self, cluster, name, timeout_seconds=TIMEOUT_SECONDS):
         self.timeout_seconds = timeout_seconds
-        self.handle = nbd.NBD()
-        self.handle.connect_uri(cluster.get_uri(name))
+        self.handle = cluster.open_export(name)
 
     def wait_for_reply(self, cookie):
         deadline = time.monotonic() + self.timeout_seconds

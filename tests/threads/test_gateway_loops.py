@@ -100,7 +100,8 @@ def test_clients_reconnect_on_several_loops_until_the_gateway_stops(create_clust
 
     with (concurrent.futures.ThreadPoolExecutor(len(names) + 5) as executor,
           Gateway(cluster, transport, metrics_address=metrics_address) as gateway):
-        clients = [Client(gateway.get_uri(name)) for name in names]
+        clients = [Client(gateway.get_uri(gateway.attach_volume(volume_name=name)))
+                   for name in names]
         tasks = [[client.run_connection] for client in clients]
         tasks += [[query_exports]] * 4 + [[fetch_text, metrics_address, "/metrics"]]
         futures = [executor.submit(repeat_until_stop, *task) for task in tasks]
