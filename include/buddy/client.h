@@ -157,7 +157,7 @@ class Client {
   std::vector<std::string> list_volumes();
   // Lets one more client attach within `timeout`, for a live migration. It may read beside the
   // writer, which keeps writing until that client's first write fences it. An attach that the
-  // network delays past `timeout` is an ordinary one, so it fails while the writer is alive.
+  // network delays past `timeout` fails, and does not fence the writer.
   void allow_handover(const std::string& name,
                       std::chrono::seconds timeout = std::chrono::minutes(10));
 

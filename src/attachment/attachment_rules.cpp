@@ -153,7 +153,7 @@ Table admit_first_write(Table table, VolumeAccess access) {
 }
 
 Table expire_handover(Table table) {
-  revoke_permit(table);
+  table.clear_is_handover_allowed();
   return finish_table(raise_version(std::move(table)));
 }
 

@@ -104,9 +104,10 @@ class ChangeRules {
     }
     replace_missing_writer(table_);
     if (request.is_forced()) revoke_owners(table_);
-    RETURN_IF_ERROR(demote_absent_libraries());
+    // A successor fences the writer only by writing, even if the writer is silent.
+    const bool is_successor = may_add_successor() && find_owner()->kind() == Entry::LIBRARY;
+    if (!is_successor) RETURN_IF_ERROR(demote_absent_libraries());
     const Entry* owner = find_owner();
-    const bool is_successor = may_add_successor() && owner->kind() == Entry::LIBRARY;
     if (owner != nullptr && !is_successor) return refuse_second_writer(*owner);
     const Result<Entry*> entry = add_entry(Entry::LIBRARY, Entry::SUCCESSOR);
     RETURN_IF_ERROR(entry);

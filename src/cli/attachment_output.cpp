@@ -38,7 +38,7 @@ void add_attachments_json(const proto::AttachmentTable* table, nlohmann::ordered
                                      {"generation", entry.generation()},
                                      {"client", entry.description()}});
   }
-  volume["handover_seconds"] = table->handover_timeout_seconds();
+  volume["handover_seconds"] = table->is_handover_allowed() ? table->handover_timeout_seconds() : 0;
   volume["is_locked"] = table->is_locked();
   volume["is_handover_allowed"] = table->is_handover_allowed();
 }

@@ -61,6 +61,7 @@ LibraryAttacher::LibraryAttacher(ClientContext& context, Client& client)
 void LibraryAttacher::attach_volume(const std::string& name, bool is_forced, Callback callback) {
   const std::optional<Endpoint> endpoint = parse_endpoint(name);
   const std::string volume_name = endpoint ? endpoint->volume_name : name;
+  const MonotonicTime start_time = context_.runtime.get_time();
   client_.open_volume(volume_name, [=, this](const Result<std::shared_ptr<OpenVolume>>& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
     const Key key((*volume)->get_info().id, endpoint ? endpoint->token : "");
@@ -87,15 +88,17 @@ void LibraryAttacher::attach_volume(const std::string& name, bool is_forced, Cal
       change.mutable_open_library()->set_description(context_.options.description);
       change.mutable_open_library()->set_is_forced(is_forced);
     }
-    open_attachment(std::static_pointer_cast<VolumeHandle>(*volume), key, std::move(change),
+    VolumeRequest request = make_change_request(std::move(change));
+    request.argument = (context_.runtime.get_time() - start_time) / 1ms;
+    open_attachment(std::static_pointer_cast<VolumeHandle>(*volume), key, std::move(request),
                     callback);
   });
 }
 
-void LibraryAttacher::open_attachment(const Handle& handle, const Key& key,
-                                      proto::AttachmentChange change, const Callback& callback) {
+void LibraryAttacher::open_attachment(const Handle& handle, const Key& key, VolumeRequest request,
+                                      const Callback& callback) {
   volumes_[key] = nullptr;
-  send_change(handle, std::move(change), [=, this](const Handle& opened, auto result) {
+  send_change(handle, std::move(request), [=, this](const Handle& opened, auto result) {
     if (result)
       return callback(std::make_shared<Volume>(*this, key, opened, get_volume_access(*result)));
     volumes_.erase(key);
@@ -105,38 +108,44 @@ void LibraryAttacher::open_attachment(const Handle& handle, const Key& key,
 }
 
 void LibraryAttacher::send_change(
-    const Handle& handle, proto::AttachmentChange change,
+    const Handle& handle, VolumeRequest request,
     std::function<void(const Handle&, Result<proto::AttachmentResult>)> callback) {
   const auto entry = busy_handles_.insert(busy_handles_.end(), handle);
-  handle->change_attachments(std::move(change), [=, this](Result<proto::AttachmentResult> result) {
-    const Handle finished = std::move(*entry);
-    busy_handles_.erase(entry);
-    callback(finished, std::move(result));
-  });
+  request.callback =
+      Client::Callback<proto::AttachmentResult>([=, this](Result<proto::AttachmentResult> result) {
+        const Handle finished = std::move(*entry);
+        busy_handles_.erase(entry);
+        callback(finished, std::move(result));
+      });
+  handle->submit(std::move(request));
 }
 
 void LibraryAttacher::release_generation(const Handle& handle, uint64_t generation) {
-  send_change(handle, make_release(generation), [=, this](const Handle& opened, auto result) {
-    if (!result && is_retryable(result.error().code)) release_generation(opened, generation);
-  });
+  send_change(handle, make_change_request(make_release(generation)),
+              [=, this](const Handle& opened, auto result) {
+                if (!result && is_retryable(result.error().code))
+                  release_generation(opened, generation);
+              });
 }
 
 // Once the inspection has succeeded, the abandoned open can no longer take effect.
 void LibraryAttacher::release_unknown_generation(const Handle& handle) {
   proto::AttachmentChange change;
   change.mutable_inspect();
-  send_change(handle, std::move(change), [this](const Handle& opened, auto result) {
-    // A later open replaces the attachment.
-    if (volumes_.contains({opened->get_info().id, ""})) return;
-    if (!result && is_retryable(result.error().code)) release_unknown_generation(opened);
-    if (!result) return;
-    for (const proto::Attachment& attachment : result->table().attachments()) {
-      if (attachment.kind() == proto::Attachment::LIBRARY &&
-          ClientId{attachment.client()} == context_.id) {
-        release_generation(opened, attachment.generation());
-      }
-    }
-  });
+  send_change(handle, make_change_request(std::move(change)),
+              [this](const Handle& opened, auto result) {
+                // A later open replaces the attachment.
+                if (volumes_.contains({opened->get_info().id, ""})) return;
+                if (!result && is_retryable(result.error().code))
+                  release_unknown_generation(opened);
+                if (!result) return;
+                for (const proto::Attachment& attachment : result->table().attachments()) {
+                  if (attachment.kind() == proto::Attachment::LIBRARY &&
+                      ClientId{attachment.client()} == context_.id) {
+                    release_generation(opened, attachment.generation());
+                  }
+                }
+              });
 }
 
 }  // namespace buddy

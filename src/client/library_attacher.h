@@ -22,10 +22,10 @@ class LibraryAttacher {
   // The volume and the token, which is empty for a volume's name.
   using Key = std::pair<VolumeId, std::string>;
 
-  void open_attachment(const Handle& handle, const Key& key, proto::AttachmentChange change,
+  void open_attachment(const Handle& handle, const Key& key, VolumeRequest request,
                        const Callback& callback);
   // Keeps the volume open until the change has finished.
-  void send_change(const Handle& handle, proto::AttachmentChange change,
+  void send_change(const Handle& handle, VolumeRequest request,
                    std::function<void(const Handle&, Result<proto::AttachmentResult>)> callback);
   // These two repeat until they succeed, because this client's keepalives would hold the volume.
   void release_generation(const Handle& handle, uint64_t generation);

@@ -136,6 +136,8 @@ class RequestSender {
       ClientReply reply;
       if (frame.type == ClientReply::kType && frame.decode_header(reply) && reply.epoch != Epoch{})
         last_reply_ = reply;
+      proto::AttachmentResult result;
+      if (frame.decode_message(result) && result.has_attachment()) last_result_ = result;
     };
     return connect_channel(host_, address, Deployment::get_credential(),
                            {.on_frame = on_frame, .on_closed = [](const Error&) {}});

@@ -57,6 +57,7 @@ enum class Operation : uint32_t {
   // describes a non-empty prefix.
   kBlockStatus,
   // The payload is a proto::AttachmentChange, and the reply's a proto::AttachmentResult.
+  // length_bytes is the request's age in milliseconds, including the lookup of the volume.
   kChangeAttachments,
   // Tells the buddy the Health of the client's path to the primary in `flags`, and for how many
   // milliseconds that has lasted in `length_bytes`. `offset_bytes` is the oldest request's age in

@@ -12,7 +12,6 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kOperationTimeout = 60s;
 constexpr Duration kConvergencePollInterval = 250ms;
 // Watermarks become durable within this time, after which idle members must be equal.
 constexpr Duration kWatermarkDelay = 2s;
@@ -63,15 +62,12 @@ void SimulatedCluster::add_step_trigger(
   triggers_.push_back({step, delay, std::move(callback)});
 }
 
-template <typename Value>
-Result<Value> SimulatedCluster::wait_for_result(
-    const std::function<void(std::function<void(Result<Value>)>)>& begin) {
-  const auto outcome = std::make_shared<std::optional<Result<Value>>>();
-  begin([outcome](Result<Value> result) { *outcome = std::move(result); });
-  static_cast<void>(run_until([&] { return outcome->has_value(); }, kOperationTimeout));
-  RETURN_IF_ERROR(Result<>(get_verdict()));
-  return outcome->value_or(
-      make_error(ErrorCode::kTimeout, "no answer within {} s", to_seconds(kOperationTimeout)));
+Result<proto::AttachmentResult> SimulatedCluster::change_attachments(
+    VolumeId volume, proto::AttachmentChange change) {
+  return wait_for_result<proto::AttachmentResult>([&](auto callback) {
+    get_control_client().change_attachments(get_volume(volume).name, std::move(change),
+                                            std::move(callback));
+  });
 }
 
 Result<proto::AdminReply> SimulatedCluster::execute_request(proto::AdminRequest request) {

@@ -41,7 +41,21 @@ class SimulatedCluster : public Deployment {
                         std::function<void(SimulatedHost&, SimulatedHost&)> callback);
   void clear_step_triggers() { triggers_.clear(); }
 
+  // Runs the world until the callback given to `begin` has been called.
+  template <typename Value>
+  Result<Value> wait_for_result(const std::function<void(Client::Callback<Value>)>& begin) {
+    constexpr Duration kTimeout = 60s;
+    const auto outcome = std::make_shared<std::optional<Result<Value>>>();
+    begin([outcome](Result<Value> result) { *outcome = std::move(result); });
+    static_cast<void>(run_until([&] { return outcome->has_value(); }, kTimeout));
+    RETURN_IF_ERROR(Result<>(get_verdict()));
+    return outcome->value_or(
+        make_error(ErrorCode::kTimeout, "no answer within {} s", to_seconds(kTimeout)));
+  }
+
   Result<proto::AdminReply> execute_request(proto::AdminRequest request);
+  Result<proto::AttachmentResult> change_attachments(VolumeId volume,
+                                                     proto::AttachmentChange change);
   // Records a violation and returns the identifier 0 if the volume does not start.
   VolumeId create_volume(uint64_t size_bytes = kGiB);
   // The volume exists.
@@ -92,10 +106,6 @@ class SimulatedCluster : public Deployment {
     std::function<void(SimulatedHost&, SimulatedHost&)> callback;
   };
 
-  // Runs the world until the callback given to `begin` has been called.
-  template <typename Value>
-  Result<Value> wait_for_result(
-      const std::function<void(std::function<void(Result<Value>)>)>& begin);
   // Calls `damage` for up to `block_count` random blocks of one of the server's stores.
   void damage_blocks(SimulatedServer& server, size_t block_count, bool is_client_data_only,
                      const std::function<void(FileContent&, uint64_t offset_bytes)>& damage);

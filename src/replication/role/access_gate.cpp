@@ -26,7 +26,8 @@ AccessGate::AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog
       attachments_(attachments),
       reservation_(reservation),
       start_time_(runtime.get_time()),
-      permit_start_time_(start_time_) {}
+      permit_start_time_(start_time_),
+      permit_expiry_time_(start_time_) {}
 
 ReplyStatus AccessGate::check_access(const PendingRequest& request) const {
   const bool is_write = is_modification(request.header.operation);
@@ -75,7 +76,13 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
   if (reservation_.is_in_force() && !change.has_inspect()) return {ReplyStatus::kRollingBack};
   if (!record_change(request)) return {ReplyStatus::kSuperseded};
   expire_permit();
-  const auto probe = [&](ClientId client) { return probe_client(client, request); };
+  const auto probe = [&](ClientId client) {
+    const Liveness liveness = probe_client(client, request);
+    // Its client expects to become a successor, so it must not replace a silent writer.
+    const bool must_wait =
+        liveness == Liveness::kAbsent && change.has_open_library() && has_missed_permit(request);
+    return must_wait ? Liveness::kUnknown : liveness;
+  };
   const ChangeDecision decision =
       decide_change(attachments_.get_table(), change,
                     {request.client, probe, [this] { return generate_secret(); }});
@@ -124,6 +131,7 @@ void AccessGate::expire_permit() {
   const std::chrono::seconds timeout(table.handover_timeout_seconds());
   if (runtime_.get_time() >= permit_start_time_ + timeout && !reservation_.is_in_force() &&
       attachments_.can_append()) {
+    permit_expiry_time_ = runtime_.get_time();
     attachments_.append_table(expire_handover(table));
   }
 }
@@ -140,6 +148,13 @@ bool AccessGate::record_change(const PendingRequest& request) {
   }
   numbers.emplace_back(request.client, request.header.connection_number);
   return true;
+}
+
+bool AccessGate::has_missed_permit(const PendingRequest& request) const {
+  const proto::AttachmentTable& table = attachments_.get_table();
+  const Duration age = 1ms * std::min<uint64_t>(request.header.length_bytes, 1h / 1ms);
+  return !table.is_handover_allowed() && table.handover_timeout_seconds() != 0 &&
+         request.arrival_time - age < permit_expiry_time_;
 }
 
 Liveness AccessGate::probe_client(ClientId client, const PendingRequest& request) const {

@@ -39,6 +39,8 @@ class AccessGate {
  private:
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);
+  // Whether an open may have begun under a permit that has expired since.
+  bool has_missed_permit(const PendingRequest& request) const;
   Liveness probe_client(ClientId client, const PendingRequest& request) const;
   uint64_t generate_secret() const;
 
@@ -49,6 +51,7 @@ class AccessGate {
   const MonotonicTime start_time_;
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.
   MonotonicTime permit_start_time_;
+  MonotonicTime permit_expiry_time_;  // start_time_, unless a permit has expired in this epoch.
   // The highest connection number, by generation.
   std::map<uint64_t, uint64_t> connection_numbers_;
   // The same for the changes of recent clients, oldest first. The table's version cannot reject an

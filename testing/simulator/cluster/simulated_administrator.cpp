@@ -73,25 +73,49 @@ void SimulatedAdministrator::handle_frame(const Frame& frame) {
 
 void reserve_volume(Client& client, proto::AdminRequest request,
                     Client::Callback<proto::AdminRequest> callback) {
-  using Kind = AttachmentCommand::Kind;
   const bool is_rollback = request.has_roll_back_volume();
   const std::string name =
       is_rollback ? request.roll_back_volume().volume() : request.delete_volume().name();
   const auto add_reservation = [is_rollback,
-                                request = std::move(request)](const AttachmentStatus& status) {
+                                request = std::move(request)](const VolumeReservation& status) {
     proto::AdminRequest reserved = request;
     proto::VolumeReservation& reservation =
         is_rollback ? *reserved.mutable_roll_back_volume()->mutable_reservation()
                     : *reserved.mutable_delete_volume()->mutable_reservation();
     reservation.set_volume(to_integer(status.volume));
-    reservation.set_number(status.reservation);
+    reservation.set_number(status.number);
     return reserved;
   };
-  client.control_attachment(
-      name, {is_rollback ? Kind::kReserveByForce : Kind::kReserve},
-      [add_reservation, callback = std::move(callback)](const Result<AttachmentStatus>& status) {
+  client.reserve_volume(
+      name, /*is_forced=*/is_rollback,
+      [add_reservation, callback = std::move(callback)](const Result<VolumeReservation>& status) {
         callback(status.map(add_reservation));
       });
+}
+
+proto::AttachmentChange make_permit(std::chrono::seconds timeout) {
+  proto::AttachmentChange change;
+  change.mutable_allow_handover()->set_timeout_seconds(timeout.count());
+  return change;
+}
+
+proto::AttachmentChange make_inspection() {
+  proto::AttachmentChange change;
+  change.mutable_inspect();
+  return change;
+}
+
+proto::AttachmentChange make_attach(const std::string& name, const std::string& replaced_name) {
+  proto::AttachmentChange change;
+  change.mutable_attach()->set_name(name);
+  change.mutable_attach()->set_replaced_name(replaced_name);
+  return change;
+}
+
+proto::AttachmentChange make_detach(const std::string& name) {
+  proto::AttachmentChange change;
+  change.mutable_detach()->set_name(name);
+  return change;
 }
 
 proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes) {

@@ -47,6 +47,11 @@ class SimulatedAdministrator {
 void reserve_volume(Client& client, proto::AdminRequest request,
                     Client::Callback<proto::AdminRequest> callback);
 
+proto::AttachmentChange make_permit(std::chrono::seconds timeout);
+proto::AttachmentChange make_inspection();
+proto::AttachmentChange make_attach(const std::string& name, const std::string& replaced_name = "");
+proto::AttachmentChange make_detach(const std::string& name);
+
 proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes);
 proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_bytes);
 proto::AdminRequest make_delete_request(const std::string& name);

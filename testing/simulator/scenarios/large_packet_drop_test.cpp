@@ -21,8 +21,9 @@ class LargePacketDropTest : public StallTest, public testing::WithParamInterface
 
   void open_reader() {
     reader_client_ = create_client(*reader_host_, cluster->get_client_options());
-    reader_client_->open_volume(cluster->get_volume(volume).name,
-                                [this](auto handle) { reader_ = handle.value(); });
+    reader_client_->open_volume(cluster->get_volume(volume).name, [this](auto handle) {
+      reader_ = (open_volume_ = handle.value())->create_view({});
+    });
     ASSERT_TRUE(cluster->run_until([this] { return reader_ != nullptr; }));
     submit_read();
     cluster->run_for(1s);
@@ -62,7 +63,8 @@ class LargePacketDropTest : public StallTest, public testing::WithParamInterface
   SimulatedHost* reader_host_ = nullptr;
   int pending_read_count_ = 0;
   std::unique_ptr<Client> reader_client_;
-  std::shared_ptr<OpenVolume> reader_;
+  std::shared_ptr<OpenVolume> open_volume_;
+  std::shared_ptr<AttachedVolume> reader_;
 };
 
 TEST_P(LargePacketDropTest, WaitingReaderDoesNotShortenTheDelay) {
@@ -75,14 +77,12 @@ TEST_P(LargePacketDropTest, WaitingReaderDoesNotShortenTheDelay) {
 TEST_P(LargePacketDropTest, GuestThatHasOnlyReadKeepsAUsablePrimary) {
   get_client().detach_volume(volume);
   open_reader();
-  bool is_recorded = false;
-  reader_->request_claim({}, [&](const Result<ClaimGrant>& grant) {
-    reader_->record_client({.claim = grant.value().claim,
-                            .key = make_client_key(ClientKind::kTag, "guest"),
-                            .state = ClientState::kOpen},
-                           [&](const Result<>& result) { is_recorded = result.has_value(); });
-  });
-  ASSERT_TRUE(cluster->run_until([&] { return is_recorded; }));
+  proto::AttachmentChange change;
+  change.mutable_open_name()->mutable_peer()->set_gateway("reader");
+  const auto candidate = cluster->wait_for_result<proto::AttachmentResult>(
+      [&](auto callback) { open_volume_->change_attachments(change, callback); });
+  ASSERT_EQ(candidate.value().attachment().role(), proto::Attachment::CANDIDATE);
+  reader_ = open_volume_->create_view(get_volume_access(*candidate));
   start_fault();
   submit_read();
   expect_failover_to_intact_member();

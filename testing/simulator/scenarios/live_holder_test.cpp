@@ -61,24 +61,6 @@ class LiveHolderTest : public ScenarioTest {
     return pending;
   }
 
-  std::shared_ptr<OpenVolume> open_volume(const LibraryClient& library) {
-    return call_and_wait<std::shared_ptr<OpenVolume>>(
-               [&](auto callback) { library.client->open_volume(name, callback); })
-        .value();
-  }
-
-  WriteClaim request_claim(OpenVolume& handle) {
-    return call_and_wait<ClaimGrant>([&](auto callback) { handle.request_claim({}, callback); })
-        .value()
-        .claim;
-  }
-
-  PendingResult<void> start_attach(OpenVolume& handle, const WriteClaim& claim) {
-    PendingResult<void> pending;
-    handle.attach(claim, {}, pending.make_callback());
-    return pending;
-  }
-
   bool is_fenced(AttachedVolume& handle) {
     const Result<Buffer> data =
         call_and_wait<Buffer>([&](auto callback) { handle.read(0, kBlockBytes, callback); });
@@ -99,19 +81,14 @@ class LiveHolderTest : public ScenarioTest {
     ASSERT_TRUE(other_handle || other_handle.error().code == ErrorCode::kAttachedElsewhere);
   }
 
-  // The other client's first write waits for a holder that has resumed since the claim's grant.
-  // Shortly before that wait ends, the holder is cut off for 600 ms. Returns the attach's result.
-  Result<> attach_during_short_partition(bool has_failover) {
-    const auto holder_handle = open_volume(*holder);
-    const auto other_handle = open_volume(*other);
-    const WriteClaim holder_claim = request_claim(*holder_handle);
-    EXPECT_TRUE(wait_for_result(start_attach(*holder_handle, holder_claim)));
-    EXPECT_TRUE(call_and_wait<void>([&](auto callback) { holder_handle->detach(callback); }));
-    const WriteClaim other_claim = request_claim(*other_handle);
-    EXPECT_TRUE(wait_for_result(start_attach(*holder_handle, holder_claim)));
-
-    const auto attach = start_attach(*other_handle, other_claim);
-    cluster->run_for(kClientPresenceTimeout - 300ms);
+  // The other client attaches while the holder is silent, and the holder returns before that wait
+  // ends. Returns whether the holder is fenced.
+  bool is_fenced_after_short_partition(bool has_failover) {
+    const auto handle = wait_for_result(start_attach(*holder)).value();
+    cluster->run_for(5s);
+    get_network().isolate_host(holder->host);
+    const auto attach = start_attach(*other);
+    cluster->run_for(1s);
     EXPECT_FALSE(attach.result->has_value());
     if (has_failover) {
       const Epoch epoch = get_epoch();
@@ -119,12 +96,11 @@ class LiveHolderTest : public ScenarioTest {
       EXPECT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }, 900ms));
     }
     get_network().reset_connections(holder->host);
-    get_network().isolate_host(holder->host);
     cluster->run_for(600ms);
     get_network().heal_partitions();
-    Result<> result = wait_for_result(attach);
-    EXPECT_TRUE(result || result.error().code == ErrorCode::kAttachedElsewhere);
-    return result;
+    const auto result = wait_for_result(attach);
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::kAttachedElsewhere);
+    return is_fenced(*handle);
   }
 
   std::string name;
@@ -132,12 +108,12 @@ class LiveHolderTest : public ScenarioTest {
   std::optional<LibraryClient> other;
 };
 
-TEST_F(LiveHolderTest, ResumedHolderKeepsVolumeInAShortPartition) {
-  EXPECT_FALSE(attach_during_short_partition(/*has_failover=*/false));
+TEST_F(LiveHolderTest, HolderKeepsVolumeInAShortPartition) {
+  EXPECT_FALSE(is_fenced_after_short_partition(/*has_failover=*/false));
 }
 
-TEST_F(LiveHolderTest, ResumedHolderKeepsVolumeInAShortPartitionDuringAFailover) {
-  EXPECT_FALSE(attach_during_short_partition(/*has_failover=*/true));
+TEST_F(LiveHolderTest, HolderKeepsVolumeInAShortPartitionDuringAFailover) {
+  EXPECT_FALSE(is_fenced_after_short_partition(/*has_failover=*/true));
 }
 
 TEST_F(LiveHolderTest, IdleHolderWithoutRoutesKeepsVolumeAfterFirewallDropsItsConnection) {
@@ -168,13 +144,31 @@ TEST_F(LiveHolderTest, IdleHolderKeepsVolumeAfterADroppedConnectionToAPrimaryWit
   EXPECT_FALSE(is_fenced(*handle));
 }
 
+TEST_F(LiveHolderTest, SuccessorThatHasNotWrittenDoesNotFenceASilentHolder) {
+  const auto handle = wait_for_result(start_attach(*holder)).value();
+  ASSERT_TRUE(cluster->change_attachments(volume, make_permit(10min)));
+  get_network().isolate_host(holder->host);
+  cluster->run_for(1min);
+  const auto successor = wait_for_result(start_attach(*other)).value();
+  get_network().heal_partitions();
+  EXPECT_FALSE(is_fenced(*handle));
+}
+
+TEST_F(LiveHolderTest, NewEpochDoesNotRestartTheWaitForAnAbsentHolder) {
+  const auto handle = wait_for_result(start_attach(*holder)).value();
+  cluster->run_for(5s);
+  get_network().isolate_host(holder->host);
+  const auto attach = start_attach(*other);
+  cluster->run_for(kClientPresenceTimeout - 500ms);
+  get_primary().kill();
+  EXPECT_TRUE(cluster->run_until([&] { return attach.result->has_value(); }, 1500ms));
+  EXPECT_TRUE(wait_for_result(attach));
+}
+
 TEST_F(LiveHolderTest, StandbyWhoseAttachIsDelayedPastItsPermitDoesNotFenceTheHolder) {
   constexpr auto kPermitTimeout = 2s;
   const auto handle = wait_for_result(start_attach(*holder)).value();
-  ASSERT_TRUE(call_and_wait<AttachmentStatus>([&](auto callback) {
-    other->client->control_attachment(
-        name, {AttachmentCommand::Kind::kAllowHandover, kPermitTimeout}, callback);
-  }));
+  ASSERT_TRUE(cluster->change_attachments(volume, make_permit(kPermitTimeout)));
   get_network().isolate_host(holder->host);
   get_network().isolate_host(other->host);
   const auto attach = start_attach(*other);

@@ -317,9 +317,7 @@ TEST_F(WaitingRollbackTest, FailsWithoutAChangeWhenTheIntactCopyIsRemoved) {
 
 // Each new primary would start the rollback again.
 TEST_F(WaitingRollbackTest, RefusedStandbyCausesNoHandover) {
-  cluster->get_control_client().control_attachment(cluster->get_volume(volume).name,
-                                                   {AttachmentCommand::Kind::kAllowHandover, 60s},
-                                                   [](const Result<AttachmentStatus>&) {});
+  ASSERT_TRUE(cluster->change_attachments(volume, make_permit(60s)));
   cluster->run_for(1s);
   AttachedVolume& standby = attach_new_client(/*is_forced=*/false);
   SimulatedHost& host = cluster->get_world().get_hosts().back();
@@ -351,7 +349,7 @@ class ReservationTest : public SnapshotScenarioTest {
     EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kFenced);
   }
 
-  const Attachment& get_attachment() {
+  const AttachmentState& get_attachment() {
     return get_primary().list_stores().front()->find_copy(volume)->attachment;
   }
 
@@ -376,7 +374,7 @@ class InterruptedRollbackTest : public ReservationTest {
     take_backup();
     submit_rollback(prepare_request(*make_rollback_request(get_path())));
     ASSERT_TRUE(
-        cluster->run_until([&] { return get_copy(*old_buddy).attachment.client != ClientId{}; }));
+        cluster->run_until([&] { return get_copy(*old_buddy).attachment.rollback_snapshot != 0; }));
     for (SimulatedServer* server : {old_primary, old_buddy}) cluster->crash_server(*server);
     cluster->add_state_observer([this] {
       const Volume* record = cluster->get_state().volumes.find(volume);
@@ -449,15 +447,15 @@ TEST_F(ReservationTest, NextPrimaryReportsAFinishedRollbackDespiteAReader) {
   // The durability checker's history has no rollback, so it would expect the discarded write.
   cluster->set_sample_probabilities(0, 0);
   const proto::AdminRequest request = prepare_request(*make_rollback_request(get_path()));
-  const uint64_t generation = get_attachment().generation;
   submit_rollback(request);
-  ASSERT_TRUE(cluster->run_until([&] { return get_attachment().generation != generation; }));
+  ASSERT_TRUE(cluster->run_until([&] { return get_attachment().rollback_snapshot != 0; }));
   isolate_from_controllers(*old_primary);
   cluster->run_for(1s);
   ASSERT_FALSE(reply_);
-  std::shared_ptr<OpenVolume> reader;
-  cluster->get_control_client().open_volume(cluster->get_volume(volume).name,
-                                            [&](auto handle) { reader = handle.value(); });
+  std::shared_ptr<AttachedVolume> reader;
+  cluster->get_control_client().open_volume(cluster->get_volume(volume).name, [&](auto handle) {
+    reader = handle.value()->create_view({.rollback_count = 1});
+  });
   ASSERT_TRUE(cluster->run_until([&] { return reader != nullptr; }));
   EXPECT_TRUE(std::ranges::equal(read_block(*reader, 0).span(), expected_.span()));
   cluster->crash_server(*old_primary);

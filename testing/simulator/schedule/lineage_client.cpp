@@ -15,16 +15,6 @@ bool is_contention(const Error& error) {
   return error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
 }
 
-bool is_detached(SimulatedCluster& cluster, VolumeId id) {
-  const Volume* volume = cluster.get_state().volumes.find(id);
-  if (volume == nullptr) return false;
-  return std::ranges::any_of(cluster.get_server(volume->primary).list_stores(),
-                             [id](const Store* store) {
-                               const CopyState* copy = store->find_copy(id);
-                               return copy != nullptr && copy->attachment.client == ClientId{};
-                             });
-}
-
 }  // namespace
 
 LineageClient::LineageClient(SimulatedCluster& cluster)
@@ -112,8 +102,8 @@ void LineageSession::advance_handover() {
     is_takeover_pending_ = true;
     return client_.count_event("handover");
   }
-  // An earlier permit would only renew the one that the pending takeover uses up.
-  if (is_takeover_pending_ && !is_detached(client_.get_cluster(), volume_)) return;
+  // The volume has one successor at most.
+  if (is_takeover_pending_) return;
   is_opening_ = has_competitor_ = true;
   const auto on_attached = lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
     is_opening_ = false;
@@ -122,10 +112,13 @@ void LineageSession::advance_handover() {
     advance();
   });
   Client& other = client_.get_native_client(1 - client_index_);
-  other.control_attachment(
-      name_, {AttachmentCommand::Kind::kAllowHandover, kPermitTimeout},
-      lifetime_.guard([=, this, &other](const Result<AttachmentStatus>& status) {
+  other.change_attachments(
+      name_, make_permit(kPermitTimeout),
+      lifetime_.guard([=, this, &other](const Result<proto::AttachmentResult>& status) {
         const Client::Callback<std::shared_ptr<AttachedVolume>> callback = on_attached;
+        // A silent writer may have become a candidate or lost its attachment.
+        if (!status && status.error().code == ErrorCode::kFailedPrecondition)
+          return callback(make_error(ErrorCode::kAttachedElsewhere, "{}", status.error().message));
         if (!status) return callback(tl::unexpected(status.error()));
         other.attach_volume(name_, /*is_forced=*/false, callback);
       }));

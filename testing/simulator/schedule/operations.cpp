@@ -91,11 +91,11 @@ FaultRepair migrate_volume(const FaultTarget& target) {
   if (volume == nullptr || !volume->has_started()) return {};
   target.cluster.get_observations().handover_volumes.insert(volume->id);
   const std::chrono::seconds timeout(target.random.generate_between(1, 20));
-  target.cluster.get_control_client().control_attachment(
-      volume->name, {AttachmentCommand::Kind::kAllowHandover, timeout},
+  target.cluster.get_control_client().change_attachments(
+      volume->name, make_permit(timeout),
       [&cluster = target.cluster,
        &client = target.random.select_element(target.cluster.get_clients()),
-       id = volume->id](const Result<AttachmentStatus>& status) {
+       id = volume->id](const Result<proto::AttachmentResult>& status) {
         const Volume* record = cluster.get_state().volumes.find(id);
         if (!status || record == nullptr || !client.is_responsive() ||
             client.get_attachments().contains(id)) {
