@@ -1,11 +1,10 @@
-"""Times handovers between two gateways, and the volume commands; see docs/nbd.md."""
+"""Times handovers between two gateways, and the volume commands."""
 
 import statistics
 import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 import nbd  # type: ignore[import]
 
@@ -13,6 +12,7 @@ from harness import (BenchmarkError, Cluster, create_parser, print_figures, run_
                      run_main, start_cluster, wait_until)
 
 BLOCK_BYTES = 4096
+GATEWAY_NAMES = ("gateway-1", "second")
 # The writes that the source has in flight when the destination first writes.
 SOURCE_QUEUE_DEPTH = 64
 
@@ -26,20 +26,25 @@ def record_duration(durations: Durations, name: str) -> Iterator[None]:
     durations[name].append((time.monotonic() - start_time) * 1000)
 
 
-def open_export(socket: Path, export_name: str) -> nbd.NBD:
+def attach_volume(cluster: Cluster, index: int, *options: str) -> str:
+    """Returns the URI. The attachments alternate between the gateways."""
+    return str(cluster.query("volume", "attach", "disk", "--name", f"vm{index}", "--gateway",
+                             GATEWAY_NAMES[index % 2], *options)["uri"])
+
+
+def open_export(uri: str) -> nbd.NBD:
     handle = nbd.NBD()
-    handle.connect_uri(f"nbd+unix:///{export_name}?socket={socket}")
+    handle.connect_uri(uri)
     return handle
 
 
-def hand_over(cluster: Cluster, source: nbd.NBD, socket: Path, index: int,
-              durations: Durations) -> nbd.NBD:
-    """Returns the destination. The tag makes it a new client, although the process is the same."""
+def hand_over(cluster: Cluster, source: nbd.NBD, index: int, durations: Durations) -> nbd.NBD:
+    """Returns the destination."""
     data = index.to_bytes(BLOCK_BYTES, "little")
-    with record_duration(durations, "allow_handover"):
-        cluster.run("volume", "allow-handover", "disk")
+    with record_duration(durations, "attach"):
+        uri = attach_volume(cluster, index, "--migrate-from", f"vm{index - 1}")
     with record_duration(durations, "open"):
-        destination = open_export(socket, f"disk+{index}")
+        destination = open_export(uri)
     for block in range(1, SOURCE_QUEUE_DEPTH + 1):
         source.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), block * BLOCK_BYTES)
     with record_duration(durations, "first_write"):
@@ -54,7 +59,7 @@ def hand_over(cluster: Cluster, source: nbd.NBD, socket: Path, index: int,
     raise BenchmarkError(f"the source of handover {index} was not fenced")
 
 
-def measure_volume(cluster: Cluster, sockets: list[Path], size: int, count: int) -> Durations:
+def measure_volume(cluster: Cluster, size: int, count: int) -> Durations:
     durations: Durations = defaultdict(list)
     for _ in range(count // 10):
         with record_duration(durations, "create"):
@@ -64,11 +69,11 @@ def measure_volume(cluster: Cluster, sockets: list[Path], size: int, count: int)
         with record_duration(durations, "delete"):
             cluster.run("volume", "delete", "disk")
     cluster.create_volume("disk", size)
-    holder = open_export(sockets[0], f"disk+{size}")
+    holder = open_export(attach_volume(cluster, 0))
     for index in range(1, count + 1):
-        holder = hand_over(cluster, holder, sockets[index % 2], size + index, durations)
+        holder = hand_over(cluster, holder, index, durations)
     holder.shutdown()
-    cluster.run("volume", "delete", "disk")
+    cluster.run("volume", "delete", "disk", "--force")
     return durations
 
 
@@ -77,14 +82,13 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=200, help="handovers per size (default: 200)")
     options = parser.parse_args()
     with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
-        sockets = [cluster.directory / name for name in ("nbd.sock", "second.sock")]
         config = cluster.directory / "second-gateway.toml"
         config.write_text(f"{(cluster.directory / 'cluster.toml').read_text()}\n[gateway]\n"
-                          "listen = ['unix:second.sock']\nlog_level = 'error'\n")
+                          "name = 'second'\nlisten = ['unix:second.sock']\nlog_level = 'error'\n")
         with run_in_background(options.buddy, "gateway", "--config", config):
-            wait_until(sockets[1].exists, "second gateway")
+            wait_until((cluster.directory / "second.sock").exists, "second gateway")
             for label, size in (("64m", 64 << 20), ("500g", 500 * 10**9)):
-                durations = measure_volume(cluster, sockets, size, options.count)
+                durations = measure_volume(cluster, size, options.count)
                 for name, times in durations.items():
                     print_figures(f"{name}_{label}",
                                   {"p50_ms": statistics.median(times), "max_ms": max(times)})

@@ -75,10 +75,14 @@ def create_archive(archive, directory):
         cluster.run("control", "backup", directory / "control.backup")
     finally:
         cluster.down()
-    (directory / "volumes.json").write_text(json.dumps(VOLUMES))
+    write_archive(archive, directory, VOLUMES)
+
+
+def write_archive(archive, directory, volumes, *additional_patterns):
+    (directory / "volumes.json").write_text(json.dumps(volumes))
     members = [path.relative_to(directory)
                for pattern in ("data/server-*/*", "data/controller-*/*", "control.backup",
-                               "volumes.json")
+                               "volumes.json", *additional_patterns)
                for path in sorted(directory.glob(pattern))]
     subprocess.run(["tar", "--create", "--xz", "--sparse", "--owner=0", "--group=0", "--mtime=@0",
                     "--numeric-owner", "--file", archive, "--directory", directory, *members],

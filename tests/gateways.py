@@ -42,8 +42,9 @@ def find_free_address():
 class Gateway:
     """A gateway with the given [gateway] settings, on a Unix socket or a loopback TCP port."""
 
-    def __init__(self, cluster, transport="unix", name="second", **settings):
-        self.name = name
+    def __init__(self, cluster, transport="unix", name="second", executable=GATEWAY_EXECUTABLE,
+                 **settings):
+        self.name, self.executable = name, executable
         self.state_directory = cluster.directory / f"{name}-state"
         self.delete_state()  # An earlier test may have used this cluster.
         if transport == "unix":
@@ -96,7 +97,7 @@ class Gateway:
 
     def start(self, prefix=()):
         self.process = subprocess.Popen(
-            [*prefix, GATEWAY_EXECUTABLE, "gateway", "--config", self.config])
+            [*prefix, self.executable, "gateway", "--config", self.config])
         wait_until(self.is_listening, "the gateway listens")
 
     def stop(self):

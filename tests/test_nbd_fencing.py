@@ -10,7 +10,7 @@ import pytest
 
 import outbound_relay
 from gateways import HIDEPID_PREFIX, PID_NAMESPACE_PREFIX, Gateway
-from harness import wait_until
+from harness import GATEWAY_NAME, wait_until
 from nbd_tools import REFUSAL_SECONDS, start_qemu, try_write
 from proxies import start_proxy, start_single_process_proxy
 
@@ -56,7 +56,8 @@ class Host:
     def check_other_writers_are_refused(self):
         for name in self.guests:
             assert not try_write(self.cluster.get_uri(name), 0xaa), name
-            self.cluster.run_failing("volume", "attach", name, "--name", "other", "--gateway", "b")
+            assert "--replace" in self.cluster.run_failing(
+                "volume", "attach", name, "--name", "other", "--gateway", GATEWAY_NAME)
 
 
 def stop_and_start(host):

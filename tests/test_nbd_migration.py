@@ -29,7 +29,10 @@ class BareNameProcedure:
         pass
 
     def abandon_migration(self):
-        self.cluster.run("volume", "allow-handover", "disk", "--revoke")
+        for entry in self.cluster.get_volume("disk")["attachments"]:
+            if entry["role"] == "successor":  # That of a killed destination ends by itself.
+                self.cluster.run("volume", "detach", "disk", entry["name"], "--if-successor",
+                                 check=False)
 
 
 class TokenProcedure:
@@ -57,7 +60,8 @@ class TokenProcedure:
         return machine
 
     def finish_migration(self):
-        self.cluster.run("volume", "detach", "disk", self.source_name)
+        # It fails if the destination's first write has removed the source.
+        self.cluster.run("volume", "detach", "disk", self.source_name, check=False)
         self.source_name = self.destination_name
 
     def abandon_migration(self):
@@ -204,10 +208,13 @@ def test_permit_admits_one_incoming_process(cluster, gateway, other_gateway, sta
     with pytest.raises(StartError, match="buddy volume allow-handover disk"):
         start_vm(other_gateway, *INCOMING)
 
-    cluster.run("volume", "allow-handover", "disk", "--timeout", "1s")
-    wait_until(lambda: not is_handover_allowed(), "the permit has expired")
-    with pytest.raises(StartError):
-        start_vm(other_gateway, *INCOMING)
+    assert "positive" in cluster.run_failing("volume", "allow-handover", "disk", "--timeout", "0")
+    for options in (["--revoke"], ["--timeout", "1s"]):
+        cluster.run("volume", "allow-handover", "disk")
+        cluster.run("volume", "allow-handover", "disk", *options)
+        wait_until(lambda: not is_handover_allowed(), "the permit has ended")
+        with pytest.raises(StartError):
+            start_vm(other_gateway, *INCOMING)
 
     cluster.run("volume", "allow-handover", "disk")
     assert not try_write(other_gateway.get_uri("disk"), 0xaa)
@@ -228,5 +235,5 @@ def test_permit_admits_one_incoming_process(cluster, gateway, other_gateway, sta
 def test_unidentified_guest_gets_no_permit(cluster, gateway):
     with start_proxy(gateway) as proxy, start_qemu(proxy) as guest:
         assert guest.write(0x11)
-        cluster.run_failing("volume", "allow-handover", "disk")
+        assert "--migrate-from" in cluster.run_failing("volume", "allow-handover", "disk")
         assert guest.write(0x12)

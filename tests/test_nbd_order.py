@@ -7,6 +7,7 @@ import signal
 import socket
 import struct
 import termios
+import time
 
 import pytest
 

@@ -23,7 +23,7 @@ MAX_ATTACHMENT_COUNT = 16
 @shared_cluster
 @pytest.mark.usefixtures("disk")
 def test_attach_prints_the_same_uri_until_the_detach(cluster):
-    arguments = ("volume", "attach", "disk", "--name", "vm")
+    arguments = ("volume", "attach", "disk", "--name", "vm", "--gateway", "gateway-1")
     (uri,) = cluster.run(*arguments).stdout.splitlines()
     attachment = cluster.run_json(*arguments)
     assert (attachment["uri"], attachment["name"], attachment["role"]) == (uri, "vm", "writer")
@@ -56,10 +56,12 @@ def test_bad_commands_name_their_cause_and_change_nothing(cluster, gateway):
             (f"{attach} vm --read-only", "vm"), (f"{attach} second --replace absent", "absent"),
             (f"{attach} second --migrate-from absent", "absent"), (f"{attach} a:b", "a:b"),
             (f"{attach} {'n' * 65} --read-only", "64"), ("attach disk", "--name"),
-            ("attach disk --gateway host-b --name vm", "host-a"),
+            ("attach disk --gateway gateway-1 --name vm", "host-a"),
             ("attach absent --gateway host-a --name vm", "absent"),
             ("detach absent vm", "absent"), ("detach disk vm --if-successor", "successor"),
-            ("detach disk", "--gateway"), ("unlock disk", "--force")]:
+            ("detach disk", "--gateway"), ("unlock disk", "--force"),
+            ("attach disk --name vm", "--gateway"), ("forget-clients disk", "unlock"),
+            ("attach disk --name vm --gateway absent", "absent")]:
         assert expected in cluster.run_failing("volume", *command.split()), command
     assert cluster.get_volume("disk")["attachments"] == attachments
     assert try_write(gateway.get_uri(export_name), 0x11)

@@ -1,4 +1,4 @@
-"""Boots Linux from a volume, and runs a file-system workload through outages. See docs/nbd.md."""
+"""Boots Linux from a volume, and runs a file-system workload through outages."""
 
 import contextlib
 import itertools
@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from gateways import Gateway, try_connect
+from gateways import Gateway
 from harness import GIB, MIB, wait_until
 from nbd_tools import get_reconnecting_options, run_tool, start_tool
 from qemu_monitor import QemuMonitor
@@ -25,7 +25,9 @@ LIBVIRT_DOMAIN = """
   <devices>
     <disk type='network' device='disk'>
       <driver name='qemu' type='raw' discard='unmap' error_policy='stop'/>
-      <source protocol='nbd' name='guest'><host transport='unix' socket='{socket}'/></source>
+      <source protocol='nbd' name='{export_name}'>
+        <host transport='unix' socket='{socket}'/>
+      </source>
       <target dev='vda' bus='virtio'/>
     </disk>
     <serial type='unix'><source mode='bind' path='{console_socket}'/></serial>
@@ -185,6 +187,7 @@ def test_live_migration_under_load(guest_cluster, scratch_directory):
             abandoned, _ = start_migration(monitor, socket)
             abandoned.process.kill()
             wait_for_migration(monitor, "failed")
+            guest_cluster.wait_for_roles("guest", "writer")
             guest.wait_for_progress("abandoned migration")
 
             zone = list_primary_zone(guest_cluster)
@@ -202,7 +205,7 @@ def test_live_migration_under_load(guest_cluster, scratch_directory):
                     *zone)
                 guest_cluster.wait_until_healthy()
         guest.stop_workload()
-    wait_until(lambda: try_connect(guest_cluster.socket, "guest"), "the volume is free")
+    guest_cluster.wait_for_roles("guest")
     check_file_system(guest_cluster, scratch_directory)
 
 
@@ -224,8 +227,9 @@ def virsh(scratch_directory):
 def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, scratch_directory):
     console_socket = scratch_directory / "console.sock"
     domain_path = scratch_directory / "guest.xml"
-    domain_path.write_text(
-        LIBVIRT_DOMAIN.format(socket=guest_cluster.socket, console_socket=console_socket))
+    domain_path.write_text(LIBVIRT_DOMAIN.format(
+        export_name=guest_cluster.attach_volume("guest"), socket=guest_cluster.socket,
+        console_socket=console_socket))
 
     def is_paused():
         return "paused" in run_tool(*virsh, "domstate", "guest")

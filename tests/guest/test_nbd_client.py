@@ -10,7 +10,7 @@ import pytest
 from harness import wait_until
 from nbd_tools import run_tool, start_tool
 
-CONNECT = "nbd-client -unix /run/buddy/nbd.sock /dev/nbd0 -name disk -block-size 4096"
+CONNECT = "nbd-client -unix /run/buddy/nbd.sock /dev/nbd0 -name $export_name -block-size 4096"
 MOUNT = "mount -t ext4 /dev/nbd0 /mnt"
 DISCONNECT = "umount /mnt && nbd-client -d /dev/nbd0"
 VERIFY = "echo 3 > /proc/sys/vm/drop_caches && sha256sum -c /tmp/checksums"
@@ -73,6 +73,8 @@ def test_driver_waits_through_stalls_and_is_reconnected_by_hand(shell, cluster, 
     run_tool("/sbin/mke2fs", "-q", "-t", "ext4", "-b", "4096", image, "256M")
     volume = cluster.create_volume("disk", "256M")
     run_tool("nbdcopy", image, cluster.get_uri("disk"))
+    # The guest reaches the gateway through a relay.
+    shell.run(f"export_name={cluster.attach_volume('disk')}")
     shell.run(f"{CONNECT} && {MOUNT} && {make_write_command('first')} && fstrim /mnt")
 
     cluster.pause(volume["primary"], volume["buddy"])

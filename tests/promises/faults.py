@@ -348,7 +348,8 @@ def restart_gateway(testbed):
 def attach_competing_clients(testbed):
     volumes = [testbed.nbd_volumes[0], testbed.native_volumes[0]]
     with PrivateGateway(testbed.cluster) as gateway:
-        for client_options in (["--nbd", gateway.uris["unix"]], testbed.native_options):
+        nbd_options = ["--nbd", gateway.uris["unix"], *testbed.get_token_options(gateway.name)]
+        for client_options in (nbd_options, testbed.native_options):
             assert run_competitor(testbed, client_options, volumes) == 0
 
 
@@ -358,8 +359,9 @@ def force_attach(testbed):
     volumes = testbed.nbd_volumes[:3] + testbed.native_volumes[:3]
     with testbed.log_fault("other clients hold the volumes", volumes, errors=[]):
         assert run_competitor(testbed, [*testbed.native_options, "--force"], volumes) > 0
-        with PrivateGateway(testbed.cluster, force_attach=True) as gateway:
-            options = ["--nbd", gateway.uris["unix"], "--force"]
+        with PrivateGateway(testbed.cluster) as gateway:
+            options = ["--nbd", gateway.uris["unix"], *testbed.get_token_options(gateway.name),
+                       "--force"]
             with (testbed.log_fault("the gateway is paused", testbed.nbd_volumes),
                   pause_processes(testbed, "gateway-1")):
                 assert run_competitor(testbed, options, volumes) > 0

@@ -10,21 +10,23 @@ import time
 from faults import OUTAGE_SECONDS, kill_processes, register_fault
 from private_gateway import TRANSPORTS, PrivateGateway
 from recorders import pause_recorders, stop_recorders, wait_for_results
-from testbed import GUEST_HOSTS
+from testbed import GUEST_HOSTS, TOKEN_TRANSPORTS
 
 # QEMU reconnects at once and after 1 s, and then fails its requests.
 FENCED_RECONNECT_SECONDS = 2
 # Also outlasts the restart of a gateway.
 SOURCE_RECONNECT_SECONDS = 5
 PROGRESS_REQUEST_COUNT = 20
+# One guest is then an identified process, one has a token, and one is unidentified.
+ONE_TOKEN_TRANSPORT = ("loopback",)
 
 
 @contextlib.contextmanager
 def run_guests(testbed, gateway, volumes, *arguments, host=GUEST_HOSTS[0], kind="write",
-               remote_arguments=("--tagged",)):
+               token_transports=TOKEN_TRANSPORTS):
     """Yields the recorders once requests of `kind` have succeeded."""
     guests = testbed.start_guests(gateway, volumes, *arguments, host=host,
-                                  remote_arguments=remote_arguments)
+                                  token_transports=token_transports)
     try:
         wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind=kind)
         yield guests
@@ -33,7 +35,7 @@ def run_guests(testbed, gateway, volumes, *arguments, host=GUEST_HOSTS[0], kind=
 
 
 def run_successors(testbed, gateway, volumes):
-    """Other guests write and leave, so that no holder keeps their predecessors out."""
+    """Other guests write and leave, so that no writer keeps their predecessors out."""
     with run_guests(testbed, gateway, volumes, host=GUEST_HOSTS[1]):
         pass
 
@@ -56,9 +58,14 @@ def run_guests_until_fenced(testbed):
     volumes = testbed.add_guest_volumes()
     with (PrivateGateway(testbed.cluster) as gateway,
           run_guests(testbed, gateway, volumes, "--reconnect-delay", FENCED_RECONNECT_SECONDS,
-                     remote_arguments=()) as guests,
+                     token_transports=ONE_TOKEN_TRANSPORT) as guests,
           expect_fencing(testbed, guests)):
         yield gateway, volumes, guests
+
+
+def detach_gateway(testbed, gateway, volumes):
+    for volume in volumes:
+        testbed.cluster.run("volume", "detach", volume, "--gateway", gateway.name)
 
 
 def recreate_volumes(testbed, volumes):
@@ -80,10 +87,8 @@ def recreate_volumes(testbed, volumes):
 def hand_over_guests(testbed, is_same_gateway):
     """A first migration is abandoned. The second outlasts a failover and a gateway's crash."""
     def run_destinations():
-        for volume in volumes:
-            testbed.cluster.run("volume", "allow-handover", volume)
         return run_guests(testbed, destination_gateway, volumes, "--standby", host=GUEST_HOSTS[1],
-                          kind="read")
+                          kind="read", token_transports=TRANSPORTS)
 
     volumes = testbed.add_guest_volumes()
     with contextlib.ExitStack() as stack:
@@ -128,6 +133,11 @@ def read_while_guests_reconnect(testbed):
 
     The guests resume without an error, and the readers then see their writes.
     """
+    def start_readers(gateway):
+        return stack.enter_context(run_guests(
+            testbed, gateway, volumes, "--standby", "--read-only", host=GUEST_HOSTS[1], kind="read",
+            token_transports=()))
+
     volumes = testbed.add_guest_volumes()
     with (PrivateGateway(testbed.cluster) as gateway,
           PrivateGateway(testbed.cluster) as other_gateway,
@@ -135,13 +145,9 @@ def read_while_guests_reconnect(testbed):
         with (testbed.log_fault("the guests are paused", volumes, errors=[]),
               pause_recorders(guests)):
             gateway.stop(signal.SIGKILL)
-            readers = list(stack.enter_context(run_guests(
-                testbed, other_gateway, volumes, "--standby", host=GUEST_HOSTS[1], kind="read")))
+            readers = start_readers(other_gateway)
             gateway.start()
-            # Only the remote guest's volume is writable now.
-            readers += stack.enter_context(run_guests(
-                testbed, gateway, volumes, "--standby", "--read-only", host=GUEST_HOSTS[1],
-                kind="read", remote_arguments=("--tagged", "--no-read-only")))
+            readers = readers + start_readers(gateway)
         wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind="write")
         with kill_processes(testbed, testbed.choose_volume(volumes)["primary"]):
             wait_for_results(readers, PROGRESS_REQUEST_COUNT, kind="read")
@@ -151,18 +157,19 @@ def read_while_guests_reconnect(testbed):
 def start_second_guests(testbed):
     """They try the guests' gateway, from each host, and another gateway.
 
-    The standing remote guest has a tag, so new volumes get holders without one.
+    The standing remote guest has a token, so new volumes get one that is unidentified.
     """
     new_volumes = testbed.add_guest_volumes()
     with (PrivateGateway(testbed.cluster) as other_gateway,
-          run_guests(testbed, testbed.guest_gateway, new_volumes, remote_arguments=())):
-        paths = [(other_gateway, GUEST_HOSTS[0])]
-        paths += [(testbed.guest_gateway, host) for host in GUEST_HOSTS]
+          run_guests(testbed, testbed.guest_gateway, new_volumes,
+                     token_transports=ONE_TOKEN_TRANSPORT)):
+        paths = [(other_gateway, GUEST_HOSTS[0], ()), (other_gateway, GUEST_HOSTS[1], TRANSPORTS)]
+        paths += [(testbed.guest_gateway, host, ()) for host in GUEST_HOSTS]
         competitors = [
-            competitor for gateway, host in paths
+            competitor for gateway, host, token_transports in paths
             for volumes in (testbed.guest_volumes, new_volumes)
             for competitor in testbed.start_guests(gateway, volumes, "--competing", "--duration", 1,
-                                                   host=host)]
+                                                   host=host, token_transports=token_transports)]
         for competitor in competitors:
             competitor.wait()
     started = [guest.path.name for guest in competitors if guest.count_results("attach")]
@@ -172,6 +179,7 @@ def start_second_guests(testbed):
 @register_fault
 def replace_guests_of_paused_gateway(testbed):
     with run_guests_until_fenced(testbed) as (gateway, volumes, _), gateway.pause():
+        detach_gateway(testbed, gateway, volumes)
         run_successors(testbed, testbed.guest_gateway, volumes)
 
 
@@ -179,6 +187,7 @@ def replace_guests_of_paused_gateway(testbed):
 def replace_guests_of_killed_gateway(testbed):
     with run_guests_until_fenced(testbed) as (gateway, volumes, guests), pause_recorders(guests):
         gateway.stop(signal.SIGKILL)
+        detach_gateway(testbed, gateway, volumes)
         run_successors(testbed, testbed.guest_gateway, volumes)
         gateway.start()
 
@@ -187,10 +196,7 @@ def replace_guests_of_killed_gateway(testbed):
 def replace_guests_on_restarted_gateway(testbed):
     with run_guests_until_fenced(testbed) as (gateway, volumes, guests), pause_recorders(guests):
         gateway.restart(signal.SIGKILL)
-        # The gateway keeps the volumes of the guests whose processes it sees.
-        for transport, volume in zip(TRANSPORTS, volumes):
-            if transport != "remote":
-                testbed.cluster.run("volume", "allow-handover", volume)
+        detach_gateway(testbed, gateway, volumes)
         run_successors(testbed, gateway, volumes)
         gateway.restart(signal.SIGKILL)
 

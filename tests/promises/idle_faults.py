@@ -12,7 +12,7 @@ from faults import (
     pause_processes,
     register_fault,
 )
-from guest_faults import PROGRESS_REQUEST_COUNT, run_guests
+from guest_faults import ONE_TOKEN_TRANSPORT, PROGRESS_REQUEST_COUNT, run_guests
 from private_gateway import PrivateGateway
 from private_network import ROUTER_ADDRESS
 from recorders import stop_recorders, wait_for_results
@@ -32,7 +32,7 @@ def run_holders(testbed):
     with disable_rebalancing(testbed), PrivateGateway(testbed.cluster) as gateway:
         volumes = [*testbed.add_guest_volumes(), testbed.add_volume()]
         with run_guests(testbed, gateway, volumes[:-1], *HOLDER_ARGUMENTS,
-                        remote_arguments=()) as guests:
+                        token_transports=ONE_TOKEN_TRANSPORT) as guests:
             client = testbed.start_recorder(testbed.native_options, volumes[-1:], *HOLDER_ARGUMENTS)
             try:
                 wait_for_results([client], PROGRESS_REQUEST_COUNT, kind="write")

@@ -10,25 +10,28 @@ from harness import BUDDY, wait_until
 from private_network import ROUTER_ADDRESS
 from transports import connect_socket
 
-# The gateway identifies a client of the first two by its process, and of the last only by a tag.
+# The gateway identifies the process of a client only with the first.
 TRANSPORTS = ("unix", "loopback", "remote")
+# Each of these processes is a single recorder's client, and relays no other.
+DIRECT_CLIENTS = ["python*", "qemu-storage-daemon", "qemu-img", "nbdinfo"]
 PORTS = itertools.count(10809)
 
 
 class PrivateGateway:
-    """`settings` are [gateway] keys."""
-
-    def __init__(self, cluster, **settings):
+    def __init__(self, cluster):
         port = next(PORTS)
+        self.name = f"gateway-{port}"
         socket_path = cluster.directory / f"{port}.sock"
         addresses = [f"127.0.0.1:{port}", f"{ROUTER_ADDRESS}:{port}"]
         self.uris = dict(zip(TRANSPORTS, [f"nbd+unix:///?socket={socket_path}",
                                           *(f"nbd://{address}" for address in addresses)]))
-        settings["listen"] = [f"unix:{socket_path}", *addresses]
-        self.config = cluster.directory / f"gateway-{port}.toml"
+        settings = {"name": self.name, "listen": [f"unix:{socket_path}", *addresses],
+                    "state_directory": str(cluster.directory / self.name),
+                    "direct_clients": DIRECT_CLIENTS}
+        self.config = cluster.directory / f"{self.name}.toml"
         self.config.write_text(f"{cluster.config.read_text()}\n[gateway]\n" + "".join(
             f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
-        self.log_path = cluster.directory / f"logs/gateway-{port}.log"
+        self.log_path = cluster.directory / f"logs/{self.name}.log"
         self.start()
 
     def __enter__(self):

@@ -29,9 +29,7 @@ class QemuSession:
     resends in any order, and a file system does not issue them either.
     """
 
-    def __init__(self, uri, export_name, reconnect_seconds, is_tagged, is_read_only):
-        if is_tagged:
-            export_name += f"+{secrets.token_hex(8)}"
+    def __init__(self, uri, export_name, reconnect_seconds, is_read_only):
         socket_name = f"buddy-qemu-{secrets.token_hex(8)}"
         self.uri = f"nbd+unix:///?socket=%00{socket_name}"
         self.connections = threading.local()

@@ -22,7 +22,6 @@ class Recorder(subprocess.Popen):
         prefix = ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
         command = [*prefix, sys.executable, Path(__file__).with_name("record.py"), "--output", path,
                    *arguments]
-        # Between two pipes, the gateway would take it for a relay.
         super().__init__(list(map(str, command)), stdin=subprocess.DEVNULL, process_group=0)
 
     def count_results(self, kind=None, error=None):

@@ -1,15 +1,16 @@
 """A cluster in a private network, with recorders and a log of the injected faults."""
 
 import contextlib
+import json
 import random
 import time
 import urllib.request
 from pathlib import Path
 
 from fill_capture import FillCapture
-from harness import MIB, Cluster, wait_until
+from harness import BUDDY, GATEWAY_NAME, MIB, Cluster, wait_until
 from operations import OperationLog
-from private_gateway import TRANSPORTS, PrivateGateway
+from private_gateway import DIRECT_CLIENTS, TRANSPORTS, PrivateGateway
 from private_network import NAMESPACE_DIRECTORY, PrivateNetwork, run_tool
 from recorders import Recorder
 from snapshots import SnapshotSet
@@ -20,6 +21,8 @@ VOLUME_COUNT_PER_PROTOCOL = 9
 ZONES = ("zone-1", "zone-2", "zone-3")
 # No fault cuts these off from the router.
 GUEST_HOSTS = ("10.254.0.1", "10.254.0.2")
+# The guests on the other transports open the bare name.
+TOKEN_TRANSPORTS = ("loopback", "remote")
 # Low enough that replays and full copies reach each of them.
 BUDGETS = {"server": MIB, "rack": 3 * MIB // 2, "zone": 2 * MIB}
 
@@ -44,7 +47,8 @@ class Testbed:
         self.cluster = Cluster(work_directory / "cluster")
         binding_directory = work_directory / "binding"
         run_tool(SOURCE_DIRECTORY / "build_native_binding", binding_directory)
-        self.nbd_options = ["--nbd", self.cluster.get_uri("")]
+        self.nbd_options = ["--nbd", self.cluster.get_uri(""),
+                            *self.get_token_options(GATEWAY_NAME)]
         self.native_options = ["--config", self.cluster.config, "--binding", binding_directory]
         self.start_cluster()
 
@@ -52,7 +56,8 @@ class Testbed:
         # The hold-down would double to minutes over this many faults.
         self.cluster.up("--no-start", "--servers", 9, "--servers-per-rack", 2,
                         "--network-namespaces", NAMESPACE_DIRECTORY,
-                        "--set", "settings.max_hold_down_seconds=5")
+                        "--set", "settings.max_hold_down_seconds=5",
+                        "--set", f"gateway.direct_clients={json.dumps(DIRECT_CLIENTS)}")
         self.processes = self.cluster.get_processes()
         self.servers = self.cluster.get_processes("server")
         self.network = PrivateNetwork(self.get_hosts(self.processes).union(GUEST_HOSTS))
@@ -64,6 +69,9 @@ class Testbed:
             self.cluster.create_volume(prefix, VOLUME_SIZE, "--count", VOLUME_COUNT_PER_PROTOCOL)
         self.cluster.create_volume("guest", "1M", "--count", len(self.guest_volumes))
         self.guest_gateway = PrivateGateway(self.cluster)
+
+    def get_token_options(self, gateway_name):
+        return ["--gateway", gateway_name, "--buddy", BUDDY, "--config", self.cluster.config]
 
     def set_budgets(self, rates):
         start = time.time()
@@ -143,17 +151,17 @@ class Testbed:
         self.record_paths.append(path)
         return Recorder(path, [*options, *arguments, *volumes], host)
 
-    def start_guests(self, gateway, volumes, *arguments, host=GUEST_HOSTS[0], remote_arguments=()):
+    def start_guests(self, gateway, volumes, *arguments, host=GUEST_HOSTS[0],
+                     token_transports=TOKEN_TRANSPORTS):
         """Starts one guest per transport and volume. The remote one runs on `host`."""
+        token_options = self.get_token_options(gateway.name)
         return [self.start_recorder(["--nbd", gateway.uris[transport], "--qemu"], [volume],
-                                    *arguments, *remote_arguments if transport == "remote" else (),
+                                    *arguments, *token_options * (transport in token_transports),
                                     host=host if transport == "remote" else None)
                 for transport, volume in zip(TRANSPORTS, volumes, strict=True)]
 
     def start_load(self, *arguments):
-        # Without a tag, the remote guest would be refused after a restart of the gateway.
-        self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments,
-                                        remote_arguments=["--tagged"])
+        self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments)
         snapshots = [self.snapshots.take_snapshot(volume) for volume in self.nbd_volumes[1:4]]
         return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
                 self.start_recorder(self.nbd_options, snapshots, "--standby", *arguments),
