@@ -1,0 +1,324 @@
+#include "attachment/attachment_rules.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "attachment/testing/table_fixture.h"
+
+namespace buddy {
+namespace {
+
+using enum AccessDecision;
+using Entry = proto::Attachment;
+using testing::HasSubstr;
+
+constexpr uint32_t kUnidentified = 0;
+
+class AttachmentRulesTest : public testing::Test, public TableFixture {
+ protected:
+  // `options` is an AttachmentChange.Attach in text format.
+  Outcome attach(const std::string& options) {
+    Change::Attach request;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(options, &request));
+    return TableFixture::attach(request);
+  }
+  std::string create_token(const std::string& options) {
+    return attach(options).value().attachment().token();
+  }
+  Outcome open_process(uint32_t pid) { return open_name(make_peer(pid)); }
+  Outcome open_destination(uint32_t pid) { return open_name(make_peer(pid, "b", true)); }
+  Outcome start_writer(uint32_t pid) {
+    Outcome open = open_process(pid);
+    EXPECT_EQ(write(open), kAllowed);
+    return open;
+  }
+  static std::string get_refusal(const Outcome& outcome) {
+    return outcome ? "no refusal" : outcome.error().message;
+  }
+  Result<> check_unattached() const {
+    return buddy::check_unattached(table, [this](ClientId id) { return get_liveness(id); });
+  }
+};
+
+using TokenTest = AttachmentRulesTest;
+using BareNameTest = AttachmentRulesTest;
+using HandoverTest = AttachmentRulesTest;
+using LibraryAttachmentTest = AttachmentRulesTest;
+
+TEST_F(TokenTest, ProtectsAClientThatHasNotWritten) {
+  const Outcome guest = open_token(create_token("name: 'vm'"), make_peer(1));
+  EXPECT_EQ(write(open_process(2)), kReadOnly);
+  EXPECT_THAT(get_refusal(attach("name: 'other'")), HasSubstr("--replace vm"));
+  EXPECT_EQ(write(guest), kAllowed);
+}
+
+TEST_F(TokenTest, AttachIsIdempotentOnlyWithEqualOptions) {
+  const std::string token = create_token("name: 'vm'");
+  const uint64_t version = table.version();
+  EXPECT_EQ(create_token("name: 'vm'"), token);
+  for (const std::string option :
+       {"gateway: 'b'", "is_shared: true", "is_read_only: true", "is_preemptible: true"}) {
+    EXPECT_EQ(attach("name: 'vm' " + option).error().code, ErrorCode::kAlreadyExists) << option;
+  }
+  EXPECT_EQ(table.version(), version);
+  const std::string second = create_token("name: 'next' replaced_name: 'vm'");
+  EXPECT_EQ(create_token("name: 'next' replaced_name: 'vm'"), second);
+  EXPECT_NE(create_token("name: 'next' replaced_name: 'next'"), second);
+}
+
+TEST_F(TokenTest, ReconnectFencesTheEarlierConnection) {
+  const std::string token = create_token("name: 'vm'");
+  const Outcome first = open_token(token, make_peer(kUnidentified));
+  const Outcome second = open_token(token, make_peer(kUnidentified));
+  EXPECT_EQ(write(first), kFenced);
+  EXPECT_EQ(write(second), kAllowed);
+  EXPECT_EQ(check_write(table, ClientId{7}, get_volume_access(*second)), kFenced);
+}
+
+TEST_F(TokenTest, DetachedTokenStaysDeadAfterADuplicatedAttach) {
+  const std::string token = create_token("name: 'vm'");
+  const Change duplicate = last_change;
+  const Outcome guest = open_token(token, make_peer(1));
+  ASSERT_TRUE(detach("vm"));
+  EXPECT_NE(send_change(duplicate).result.error_code(), 0U);
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(unlock());
+  EXPECT_EQ(send_change(duplicate).action, ChangeDecision::Action::kRepeatWithVersion);
+  EXPECT_THAT(table.attachments(), testing::IsEmpty());
+  EXPECT_EQ(read(guest), kFenced);
+  EXPECT_EQ(open_token(token, make_peer(1)).error().code, ErrorCode::kFenced);
+}
+
+TEST_F(TokenTest, BelongsToItsProcessUntilThatHasEnded) {
+  const std::string token = create_token("name: 'vm'");
+  const Outcome first = open_token(token, make_peer(1));
+  EXPECT_THAT(get_refusal(open_token(token, make_peer(2))), HasSubstr("still runs"));
+  EXPECT_FALSE(open_token(token, make_peer(kUnidentified)));
+  ASSERT_TRUE(release(first->attachment().generation()));
+  ASSERT_TRUE(open_token(token, make_peer(2)));
+  EXPECT_EQ(write(open_token(token, make_peer(3), /*absent_pid=*/2)), kAllowed);
+}
+
+TEST_F(TokenTest, OpensOnlyAtItsGatewayUnlessPreemptible) {
+  EXPECT_THAT(get_refusal(open_token(create_token("name: 'vm'"), make_peer(1, "b"))),
+              HasSubstr("not attached at gateway b"));
+  const std::string token = create_token("name: 'vm' replaced_name: 'vm' is_preemptible: true");
+  const Outcome first = open_token(token, make_peer(1));
+  EXPECT_EQ(write(open_token(token, make_peer(2, "b"))), kAllowed);
+  EXPECT_EQ(write(first), kFenced);
+}
+
+TEST_F(TokenTest, SharedWritersExcludeOtherWriters) {
+  const Outcome first = open_token(create_token("name: 'one' is_shared: true"), make_peer(1));
+  const Outcome second = open_token(create_token("name: 'two' is_shared: true"), make_peer(2));
+  const Outcome reader = open_token(create_token("name: 'ro' is_read_only: true"), make_peer(3));
+  EXPECT_EQ(write(first), kAllowed);
+  EXPECT_EQ(write(second), kAllowed);
+  EXPECT_EQ(write(reader), kReadOnly);
+  EXPECT_EQ(write(open_process(4)), kReadOnly);
+  EXPECT_THAT(get_refusal(attach("name: 'vm'")), HasSubstr("--shared"));
+  EXPECT_FALSE(attach("name: 'vm' replaced_name: 'one'"));
+  EXPECT_EQ(write(first), kAllowed);
+}
+
+TEST_F(TokenTest, ResultsRevealNoOtherToken) {
+  create_token("name: 'vm'");
+  const Outcome reader = open_process(1);
+  ASSERT_EQ(reader->table().attachments_size(), 1);
+  EXPECT_EQ(reader->table().attachments(0).token(), "");
+}
+
+TEST_F(TokenTest, RefusesInvalidOptions) {
+  for (const std::string& options : std::vector<std::string>{
+           "name: ''", "name: 'process:1'", "name: '-x'", "name: '" + std::string(65, 'x') + "'",
+           "name: 'vm' is_shared: true is_read_only: true"}) {
+    EXPECT_EQ(attach(options).error().code, ErrorCode::kInvalidArgument) << options;
+  }
+  EXPECT_EQ(attach("name: 'vm' replaced_name: 'typo'").error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(detach("typo").error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(apply({}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(table.version(), 0U);
+}
+
+TEST_F(BareNameTest, FirstWriteWinsOverAnEarlierOpen) {
+  const Outcome reader = open_process(1);
+  const Outcome guest = start_writer(2);
+  EXPECT_EQ(write(reader), kReadOnly);
+  ASSERT_TRUE(release(guest->attachment().generation()));
+  EXPECT_EQ(write(open_process(1)), kReadOnly);
+  EXPECT_EQ(write(open_process(3)), kAllowed);
+}
+
+TEST_F(BareNameTest, ProcessContinuesUntilItExits) {
+  start_writer(1);
+  const Outcome resumed = open_name(make_peer(1, "b"));
+  EXPECT_EQ(write(resumed), kAllowed);
+  ASSERT_TRUE(release(resumed->attachment().generation()));
+  EXPECT_EQ(write(open_process(2)), kReadOnly);
+  ASSERT_TRUE(report_exit(1));
+  EXPECT_EQ(write(open_process(3)), kAllowed);
+}
+
+TEST_F(BareNameTest, FencedProcessIsRefusedByAnUnusedVolume) {
+  const Outcome guest = start_writer(1);
+  Change change;
+  change.mutable_detach_gateway()->set_gateway("a");
+  ASSERT_TRUE(apply(change));
+  EXPECT_EQ(read(guest), kFenced);
+  EXPECT_TRUE(check_unattached());
+  EXPECT_FALSE(open_process(1));
+  EXPECT_EQ(write(open_process(kUnidentified)), kReadOnly);
+  EXPECT_EQ(write(open_process(2)), kAllowed);
+}
+
+TEST_F(BareNameTest, UnidentifiedClientSurvivesOneBreak) {
+  start_writer(kUnidentified);
+  EXPECT_EQ(write(open_name(make_peer(kUnidentified, "b"))), kReadOnly);
+  EXPECT_EQ(write(open_process(kUnidentified)), kAllowed);
+  EXPECT_THAT(get_refusal(open_process(kUnidentified)), HasSubstr("volume unlock disk --force"));
+  ASSERT_TRUE(unlock());
+  EXPECT_EQ(write(open_process(kUnidentified)), kAllowed);
+}
+
+TEST_F(BareNameTest, RemovalOfAnUnidentifiedClientLocksOutProcesses) {
+  ASSERT_TRUE(detach(start_writer(kUnidentified)->attachment().name()));
+  EXPECT_FALSE(open_process(1));
+  EXPECT_EQ(write(open_token(create_token("name: 'vm'"), make_peer(1))), kAllowed);
+}
+
+TEST_F(BareNameTest, UnidentifiedPeerDoesNotResumeBesideAProcess) {
+  ASSERT_TRUE(open_process(kUnidentified));
+  ASSERT_TRUE(open_process(1));
+  EXPECT_EQ(write(open_process(kUnidentified)), kReadOnly);
+}
+
+TEST_F(BareNameTest, NewProcessMayBeTheUnidentifiedReader) {
+  ASSERT_TRUE(open_process(kUnidentified));
+  start_writer(1);
+  ASSERT_TRUE(report_exit(1));
+  EXPECT_EQ(write(open_process(2)), kReadOnly);
+}
+
+TEST_F(BareNameTest, DelayedReleaseLeavesALaterClient) {
+  const uint64_t generation = start_writer(kUnidentified)->attachment().generation();
+  ASSERT_TRUE(release(generation));
+  const Outcome later = start_writer(kUnidentified);
+  ASSERT_TRUE(release(generation));
+  EXPECT_EQ(write(later), kAllowed);
+}
+
+TEST_F(BareNameTest, OpenWhoseReplyWasLostIsNoResume) {
+  const Outcome open = open_process(kUnidentified);
+  const ChangeDecision repeated = send_change(last_change);
+  EXPECT_EQ(repeated.action, ChangeDecision::Action::kReply);
+  EXPECT_EQ(get_volume_access(repeated.result), get_volume_access(*open));
+  EXPECT_EQ(write(open), kAllowed);
+  EXPECT_FALSE(table.is_locked());
+}
+
+TEST_F(BareNameTest, FullTableRefusesWithTheRemedy) {
+  proto::AttachmentPeer peer = make_peer(1, std::string(kMaxGatewayNameBytes, 'g'));
+  peer.set_description(std::string(1000, '\xff'));
+  for (uint32_t pid = 1; pid <= kMaxAttachmentCount; ++pid) {
+    peer.mutable_process()->set_pid(pid);
+    ASSERT_TRUE(open_name(peer));
+  }
+  EXPECT_THAT(get_refusal(open_process(99)), HasSubstr("disk+ro"));
+  EXPECT_TRUE(decode_table(encode_table(table)));
+}
+
+TEST_F(BareNameTest, RollbackFencesEveryClient) {
+  const std::string token = create_token("name: 'ro' is_read_only: true");
+  const Outcome guest = start_writer(1);
+  const Outcome reader = open_process(2);
+  const Change delayed_open = last_change;
+  EXPECT_EQ(check_unattached().error().code, ErrorCode::kAttachedElsewhere);
+  table = begin_rollback(table);
+  EXPECT_EQ(read(guest), kFenced);
+  EXPECT_EQ(read(reader), kFenced);
+  EXPECT_FALSE(open_process(1));
+  EXPECT_FALSE(open_token(token, make_peer(3)));
+  EXPECT_NE(send_change(delayed_open).result.error_code(), 0U);
+  EXPECT_EQ(write(open_process(3)), kAllowed);
+}
+
+TEST_F(HandoverTest, FirstWriteOfTheDestinationFencesTheSource) {
+  const Outcome source = start_writer(1);
+  EXPECT_THAT(get_refusal(open_destination(2)), HasSubstr("allow-handover disk"));
+  ASSERT_TRUE(allow_handover());
+  EXPECT_EQ(write(open_process(3)), kReadOnly);
+  const Outcome destination = open_destination(2);
+  EXPECT_EQ(write(source), kAllowed);
+  EXPECT_THAT(get_refusal(open_destination(4)), HasSubstr("--if-successor"));
+  EXPECT_EQ(write(destination), kAllowed);
+  EXPECT_EQ(read(source), kFenced);
+  EXPECT_FALSE(detach(destination->attachment().name(), /*requires_successor=*/true));
+}
+
+TEST_F(HandoverTest, IdleDestinationIsProtectedOnceAnIdleSourceHasExited) {
+  ASSERT_TRUE(open_process(1));
+  ASSERT_TRUE(allow_handover());
+  const Outcome destination = open_destination(2);
+  ASSERT_TRUE(report_exit(1));
+  EXPECT_EQ(write(open_process(3)), kReadOnly);
+  EXPECT_EQ(write(destination), kAllowed);
+}
+
+TEST_F(HandoverTest, PermitLapsesWithItsWriterOrTimeout) {
+  start_writer(1);
+  ASSERT_TRUE(allow_handover());
+  table = expire_handover(table);
+  EXPECT_FALSE(open_destination(2));
+  ASSERT_TRUE(allow_handover());
+  ASSERT_TRUE(report_exit(1));
+  EXPECT_FALSE(table.is_handover_allowed());
+  EXPECT_THAT(get_refusal(allow_handover()), HasSubstr("no writer"));
+}
+
+TEST_F(HandoverTest, TokenMigratesAfterAFailedAttempt) {
+  const Outcome source = open_token(create_token("name: 'one'"), make_peer(1));
+  EXPECT_THAT(get_refusal(allow_handover()), HasSubstr("--migrate-from one"));
+  const std::string failed = create_token("name: 'two' source_name: 'one'");
+  EXPECT_THAT(get_refusal(attach("name: 'three' source_name: 'one'")), HasSubstr("--replace two"));
+  const std::string token = create_token("name: 'three' source_name: 'one' replaced_name: 'two'");
+  EXPECT_FALSE(open_token(failed, make_peer(2)));
+  EXPECT_EQ(write(source), kAllowed);
+  ASSERT_TRUE(detach("one"));
+  EXPECT_EQ(find_by_name(table, "three")->role(), Entry::WRITER);
+  EXPECT_EQ(write(open_token(token, make_peer(3))), kAllowed);
+}
+
+TEST_F(LibraryAttachmentTest, YieldsOnlyOnceItsClientIsAbsent) {
+  const Outcome first = open_library(ClientId{1});
+  EXPECT_EQ(open_library(ClientId{2}).error().code, ErrorCode::kAttachedElsewhere);
+  liveness[ClientId{1}] = Liveness::kUnknown;
+  EXPECT_EQ(open_library(ClientId{2}).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(check_unattached().error().code, ErrorCode::kUnavailable);
+  liveness[ClientId{1}] = Liveness::kAbsent;
+  EXPECT_TRUE(check_unattached());
+  EXPECT_EQ(write(open_library(ClientId{2})), kAllowed);
+  EXPECT_EQ(read(first), kFenced);
+}
+
+TEST_F(LibraryAttachmentTest, ReaderTakesNothingFromAClientThatIsCutOff) {
+  const Outcome library = open_library(ClientId{1});
+  liveness[ClientId{1}] = Liveness::kAbsent;
+  const Outcome reader = open_process(kUnidentified);
+  EXPECT_EQ(write(library), kAllowed);
+  EXPECT_EQ(write(reader), kReadOnly);
+}
+
+TEST_F(LibraryAttachmentTest, TakesOnlyAnotherLibrarysPermit) {
+  const Outcome guest = start_writer(1);
+  ASSERT_TRUE(allow_handover());
+  EXPECT_FALSE(open_library(ClientId{1}));
+  const Outcome source = open_library(ClientId{1}, /*is_forced=*/true);
+  EXPECT_EQ(read(guest), kFenced);
+  ASSERT_TRUE(allow_handover());
+  const Outcome destination = open_library(ClientId{2});
+  EXPECT_EQ(write(source), kAllowed);
+  EXPECT_EQ(write(destination), kAllowed);
+  EXPECT_EQ(write(source), kFenced);
+}
+
+}  // namespace
+}  // namespace buddy
