@@ -28,11 +28,11 @@ class Host:
         self.gateway = Gateway(cluster, name="host-a")
         tcp_server = self.gateway.add_tcp_address()
         stack.enter_context(self.gateway)
-        self.servers = {"direct": self.gateway, "tcp": tcp_server}
-        for name, start in {
-                "forking": start_proxy, "threaded": start_single_process_proxy,
-                "client-like": lambda target: start_proxy(target, CLIENT_LIKE_RELAY)}.items():
-            self.servers[name] = stack.enter_context(start(self.gateway, suffix=f".{name}"))
+        self.servers = {
+            "direct": self.gateway, "tcp": tcp_server,
+            "forking": stack.enter_context(start_proxy(self.gateway, suffix="f")),
+            "threaded": stack.enter_context(start_single_process_proxy(self.gateway, suffix="t")),
+            "client-like": stack.enter_context(start_proxy(self.gateway, CLIENT_LIKE_RELAY, "c"))}
         self.guests = {}
         for path, server in self.servers.items():
             for name in (path, f"{path}-token"):
