@@ -1,4 +1,4 @@
-"""Fixtures of the end-to-end tests. Each test has its own clusters, so `pytest -n` is safe."""
+"""Fixtures of the end-to-end tests. No two workers share a cluster, so `pytest -n` is safe."""
 
 import os
 import subprocess
@@ -7,14 +7,26 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("harness", "shared_cluster")
 
 from harness import MIB, Cluster  # noqa: E402
+from shared_cluster import SharedCluster  # noqa: E402
+
+
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers", "shared_cluster: injects no fault, so `cluster` is the worker's shared cluster")
+    config.addinivalue_line(
+        "markers", "quick: runs in `scripts/test quick`, as do the tests with `shared_cluster`")
 
 
 def pytest_collection_modifyitems(items):
-    """Starts the longest tests first, so that all workers finish at about the same time."""
-    items.sort(key=lambda item: item.path.name != "test_promises.py")
+    """Starts the longest tests first, so that all workers finish at about the same time.
+
+    The shared clusters start last, and so never run idle during other tests.
+    """
+    items.sort(key=lambda item: (item.path.name != "test_promises.py",
+                                 item.get_closest_marker("shared_cluster") is not None))
 
 
 @pytest.fixture
@@ -58,7 +70,18 @@ def create_cluster(scratch_directory):
         cluster.print_logs()  # pytest shows the output only if the test failed.
 
 
+@pytest.fixture(scope="session")
+def worker_cluster():
+    shared_cluster = SharedCluster()
+    yield shared_cluster
+    shared_cluster.stop()
+
+
 @pytest.fixture
-def cluster(create_cluster):
-    """A running cluster with two servers in each zone."""
-    return create_cluster("--servers", 6)
+def cluster(request, create_cluster, worker_cluster):
+    """A running cluster with two servers in each zone, and no volume."""
+    if request.node.get_closest_marker("shared_cluster"):
+        with worker_cluster.acquire() as cluster:
+            yield cluster
+    else:
+        yield create_cluster("--servers", 6)

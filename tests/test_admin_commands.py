@@ -8,6 +8,7 @@ import pytest
 from harness import GIB, MIB, get_error, run_buddy
 
 
+@pytest.mark.shared_cluster
 def test_volume_life_cycle(cluster):
     cluster.run("volume", "create", "list", "--size", "1G")
     volume = cluster.get_volume("list")
@@ -43,6 +44,7 @@ def test_volume_life_cycle(cluster):
         assert expected_text in cluster.run_failing(*arguments)
 
 
+@pytest.mark.shared_cluster
 def test_global_options_work_in_any_position(cluster):
     config = ["--config", cluster.config]
     for arguments in ([*config, "--json", "budget", "show"], ["budget", *config, "--json", "show"],

@@ -53,8 +53,8 @@ def test_names_sizes_and_flags_on_a_cluster(cluster):
             assert file.read().endswith(".toml\0--restore\0")
 
 
-def test_invalid_combination_of_arguments_exits_with_2(create_cluster):
-    cluster = create_cluster("--servers", 3)
+@pytest.mark.shared_cluster
+def test_invalid_combination_of_arguments_exits_with_2(cluster):
     commands = ["budget set", "control confirm-names", "vouch --clear-report --force",
                 "settings set x"]
     statuses = {cluster.run(*command.split(), check=False).returncode for command in commands}
@@ -62,8 +62,8 @@ def test_invalid_combination_of_arguments_exits_with_2(create_cluster):
     assert statuses == {2}
 
 
-def test_every_volume_size_with_a_unit_is_rounded(create_cluster):
-    cluster = create_cluster("--servers", 3)
+@pytest.mark.shared_cluster
+def test_every_volume_size_with_a_unit_is_rounded(cluster):
     cluster.create_volume("disk", "1M")
     cluster.run("snapshot", "create", "disk@base")
     commands = ["volume clone disk@base clone --size 1.1M", "volume create small --size 1000B"]

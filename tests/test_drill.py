@@ -14,18 +14,21 @@ QUICK_HEAL_SCENARIO = REPOSITORY / "scenarios/heal/quick.toml"
 MIN_LINK_TIMEOUT_SECONDS = 0.15
 
 
+@pytest.mark.shared_cluster
 def test_bench_uses_temporary_volumes_by_default(cluster):
     result = cluster.run_json("bench", "--duration", "1s", "--rate", 200)
     assert result["writes"]["count"] > 0 and result["verified_bytes"] > 0
     assert cluster.run_json("volume", "list") == []
 
 
+@pytest.mark.shared_cluster
 def test_bench_refuses_probes_long_after_the_fault(cluster):
     process = cluster.run("bench", "--probe-at", 1, "--probe-spread", "20s", check=False)
     assert process.returncode != 0
     assert "--probe-fraction" in process.stderr
 
 
+@pytest.mark.shared_cluster
 def test_bench_detects_data_changed_by_another_client(cluster):
     cluster.create_volume("disk", "1M")
     arguments = ("bench", "--volume", "disk", "--duration", 0, "--verify", "all")

@@ -4,6 +4,8 @@ import os
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import MIB, SECTOR, wait_until
 from verified_load import VerifiedLoad, create_volumes
 
@@ -63,6 +65,7 @@ def test_rolling_restart_needs_no_full_copy(cluster):
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
 
 
+@pytest.mark.shared_cluster
 def test_resize_under_load_exposes_zeroed_space(cluster):
     with VerifiedLoad(cluster, create_volumes(cluster, 1, "8M")):
         volume = cluster.run_json("volume", "resize", "disk0", "--size", "16M")

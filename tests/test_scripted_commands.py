@@ -11,8 +11,8 @@ def start_command(cluster, *arguments, **options):
     return subprocess.Popen([BUDDY, "--config", cluster.config, *arguments], **options)
 
 
-def test_every_successful_relative_resize_grows_the_volume(create_cluster):
-    cluster = create_cluster("--servers", 2)
+@pytest.mark.shared_cluster
+def test_every_successful_relative_resize_grows_the_volume(cluster):
     cluster.create_volume("disk", "1M")
     success_count = 0
     for _ in range(5):
@@ -24,8 +24,8 @@ def test_every_successful_relative_resize_grows_the_volume(create_cluster):
 
 
 @pytest.mark.parametrize("value", ["false", ""])
-def test_force_without_a_true_value_keeps_an_attached_volume(create_cluster, value):
-    cluster = create_cluster("--servers", 2)
+@pytest.mark.shared_cluster
+def test_force_without_a_true_value_keeps_an_attached_volume(cluster, value):
     cluster.create_volume("disk", "1M")
     with cluster.connect("disk") as handle:
         handle.pwrite(SECTOR, 0)
@@ -33,8 +33,8 @@ def test_force_without_a_true_value_keeps_an_attached_volume(create_cluster, val
     assert result.returncode != 0
 
 
-def test_failed_output_fails_the_command(create_cluster):
-    cluster = create_cluster("--servers", 2)
+@pytest.mark.shared_cluster
+def test_failed_output_fails_the_command(cluster):
     cluster.create_volume("disk", "1M")
     with open("/dev/full", "w") as file:
         exit_status = start_command(cluster, "volume", "list", "--json", stdout=file).wait(60)
@@ -42,8 +42,8 @@ def test_failed_output_fails_the_command(create_cluster):
 
 
 @pytest.mark.parametrize("name", ["server-1", "etcd-1"])
-def test_daemon_file_works_as_config(create_cluster, name):
-    cluster = create_cluster("--servers", 2)
+@pytest.mark.shared_cluster
+def test_daemon_file_works_as_config(cluster, name):
     [config] = cluster.directory.glob(f"config/*/{name}.toml")
     result = run_buddy("status", config=config, check=False)
     assert result.returncode == 0, result.stderr

@@ -1,0 +1,61 @@
+"""The cluster that one pytest worker shares among its tests with the mark `shared_cluster`."""
+
+import contextlib
+import tempfile
+
+from harness import Cluster
+
+SERVER_COUNT = 6
+
+
+def get_configuration(cluster):
+    """Returns what a test must not change in a shared cluster."""
+    return {
+        "process_ids": {name: entry["pid"] for name, entry in cluster.get_processes().items()},
+        "server_modes": {name: server["mode"] for name, server in cluster.get_servers().items()},
+        "settings": cluster.run_json("settings", "show"),
+        "budget": cluster.run_json("budget", "show"),
+    }
+
+
+def delete_volumes(cluster):
+    # A clone has a higher identifier than its parent, and must be deleted first.
+    for volume in sorted(cluster.run_json("volume", "list"), key=lambda volume: -volume["id"]):
+        name = volume["name"]
+        for snapshot in cluster.run_json("snapshot", "list", name):
+            cluster.run("snapshot", "delete", f"{name}@{snapshot['name']}")
+        cluster.run("volume", "delete", name, "--force")
+
+
+class SharedCluster:
+    """Starts its cluster on demand, and replaces one that a test has left in another state."""
+
+    def __init__(self):
+        self.cluster = None
+        self.cleanup_stack = contextlib.ExitStack()
+
+    def start(self):
+        directory = self.cleanup_stack.enter_context(
+            tempfile.TemporaryDirectory(prefix="buddy-test-"))
+        self.cluster = Cluster(f"{directory}/cluster")
+        self.cleanup_stack.callback(self.cluster.down)
+        self.cluster.up("--servers", SERVER_COUNT)
+
+    def stop(self):
+        self.cluster = None
+        self.cleanup_stack.close()
+
+    @contextlib.contextmanager
+    def acquire(self):
+        """Yields a cluster without volumes."""
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(self.stop)
+            if self.cluster is None:
+                self.start()
+            expected = get_configuration(self.cluster)
+            yield self.cluster
+            self.cluster.print_logs()  # pytest shows the output only if the test failed.
+            assert get_configuration(self.cluster) == expected, (
+                "the test has changed the shared cluster, so remove its mark `shared_cluster`")
+            delete_volumes(self.cluster)
+            on_failure.pop_all()
