@@ -130,7 +130,7 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
       replies.push_back(std::move(reply));
       channels.erase(channel);
     };
-    *channel = connect_channel(*loop_, address, client_options_.credential,
+    *channel = connect_channel(*loop_, address, client_options_.credential, Service::kController,
                                {.on_frame = on_frame, .on_closed = [&, channel](const Error&) {
                                   channels.erase(channel);
                                 }});

@@ -17,14 +17,16 @@ namespace buddy::test {
 // Accepts channels at port 1. Closed channels stay in the list, so references remain valid.
 class ScriptedEndpoint {
  public:
-  explicit ScriptedEndpoint(Runtime& runtime) : runtime_(runtime) { start(); }
+  ScriptedEndpoint(Runtime& runtime, Service service) : runtime_(runtime), service_(service) {
+    start();
+  }
   virtual ~ScriptedEndpoint() = default;
 
   void start() {
     listener_ = *runtime_.listen("0.0.0.0:1", [this](std::unique_ptr<Stream> stream) {
       std::unique_ptr<Channel>& channel = channels_.emplace_back();
       channel = accept_channel(
-          runtime_, std::move(stream), Credential{},
+          runtime_, std::move(stream), Credential{}, service_,
           {.on_ready = [this, &channel] { handle_ready(*channel); },
            .on_frame = [this, &channel](Frame& frame) { handle_frame(*channel, frame); },
            .on_closed = [](const Error&) {}});
@@ -43,6 +45,7 @@ class ScriptedEndpoint {
   virtual void handle_frame(Channel& channel, Frame& frame) = 0;
 
   Runtime& runtime_;
+  const Service service_;
   std::unique_ptr<Listener> listener_;
   std::list<std::unique_ptr<Channel>> channels_;
 };
@@ -54,7 +57,7 @@ class ScriptedController final : public ScriptedEndpoint {
   static constexpr int kPageSize = 2;
 
   explicit ScriptedController(Runtime& runtime)
-      : ScriptedEndpoint(runtime), timer_(runtime.create_timer([this] {
+      : ScriptedEndpoint(runtime, Service::kController), timer_(runtime.create_timer([this] {
           for (const auto& channel : channels_) handle_ready(*channel);
         })) {}
 
@@ -125,7 +128,7 @@ class ScriptedServer final : public ScriptedEndpoint {
     }
   };
 
-  using ScriptedEndpoint::ScriptedEndpoint;
+  explicit ScriptedServer(Runtime& runtime) : ScriptedEndpoint(runtime, Service::kServer) {}
 
   std::deque<ReceivedRequest> requests;
   // If set, it receives the requests instead.

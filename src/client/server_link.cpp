@@ -84,7 +84,7 @@ void ServerLink::schedule_tick_if_needed() {
 void ServerLink::open_channel() {
   monitor_.record_ping();
   channel_address_ = address_;
-  channel_ = connect_channel(runtime_, address_, options_.credential,
+  channel_ = connect_channel(runtime_, address_, options_.credential, Service::kServer,
                              {.on_ready = [this] { handle_ready(); },
                               .on_frame = [this](Frame& frame) { handle_frame(frame); },
                               .on_closed = [this](const Error& error) { close_channel(error); }});
@@ -172,7 +172,7 @@ void ServerLink::notify_users() {
 
 void ServerLink::open_probe_channel() {
   probe_channel_ =
-      connect_channel(runtime_, address_, options_.credential,
+      connect_channel(runtime_, address_, options_.credential, Service::kServer,
                       {.on_ready = [this, address = address_] { adopt_probe_channel(address); },
                        .on_frame = [this](Frame& frame) { handle_frame(frame); },
                        .on_closed = [this](const Error& error) { close_channel(error); }});

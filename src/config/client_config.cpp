@@ -1,15 +1,16 @@
 #include "config/client_config.h"
 
+#include "rpc/key_file.h"
 #include "runtime/process_identity.h"
 
 namespace buddy {
 namespace {
 
 Result<ClientConfig> load_cluster_table(const std::filesystem::path& path,
-                                        AccessLevel required_access) {
+                                        std::optional<Right> required_right) {
   auto root = ConfigTable::load_file(path);
   RETURN_IF_ERROR(root);
-  ClientConfig config = read_client_config(*root, required_access);
+  ClientConfig config = read_client_config(*root, required_right);
   root->ignore({"server", "controller", "gateway", "etcd", "settings"});
   RETURN_IF_ERROR(root->finish());
   return config;
@@ -17,7 +18,7 @@ Result<ClientConfig> load_cluster_table(const std::filesystem::path& path,
 
 }  // namespace
 
-ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access) {
+ClientConfig read_client_config(ConfigTable& root, std::optional<Right> required_right) {
   ClientConfig config;
   ConfigTable table = root.get_table("cluster");
   table.require({"controllers", "key_file"});
@@ -26,24 +27,24 @@ ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access) 
   std::string key_path;
   table.read_path("key_file", key_path);
 
-  const auto credential = load_credential(key_path);
-  if (!credential) {
-    table.reject("key_file", credential.error().message);
-  } else if (credential->level < required_access) {
+  const auto key = load_key(key_path);
+  if (!key) {
+    table.reject("key_file", key.error().message);
+  } else if (required_right && !has_right(key->principal, *required_right)) {
     table.reject("key_file",
                  fmt::format("{} is a client key, but this command needs cluster.key", key_path));
   } else {
-    config.credential = *credential;
+    config.credential = Credential(*key);
   }
   return config;
 }
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
-  return load_cluster_table(path, AccessLevel::kClient);
+  return load_cluster_table(path, std::nullopt);
 }
 
 Result<ClientConfig> load_admin_config(const std::filesystem::path& path) {
-  return load_cluster_table(path, AccessLevel::kCluster);
+  return load_cluster_table(path, Right::kAdminister);
 }
 
 Result<ClientOptions> load_client_options(const std::filesystem::path& path) {

@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "config/config_table.h"
 #include "rpc/credentials.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 
@@ -19,7 +20,7 @@ struct ClientConfig {
 };
 
 // Also loads the key file, which must grant `required_access`.
-ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access);
+ClientConfig read_client_config(ConfigTable& root, std::optional<Right> required_right);
 
 // These read cluster.toml or a daemon's configuration file.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);

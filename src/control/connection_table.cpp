@@ -1,7 +1,6 @@
 #include "control/connection_table.h"
 
 #include "common/log.h"
-#include "rpc/handshake.h"
 
 namespace buddy {
 namespace {
@@ -72,11 +71,11 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
   if (channels_.size() >= kMaxConnectionCount) return;
   const ConnectionId id = last_id_ = ConnectionId{to_integer(last_id_) + 1};
   channels_[id] = accept_channel(
-      runtime_, std::move(stream), credential_,
+      runtime_, std::move(stream), credential_, Service::kController,
       {.on_ready = [this, id] { send_message(id, FrameType::kLeadership, leadership_); },
        .on_frame =
            [this, id](Frame& frame) {
-             handlers_.on_frame(id, (*channels_.find(id))->get_peer_access(), frame);
+             handlers_.on_frame(id, (*channels_.find(id))->get_peer(), frame);
            },
        .on_closed =
            [this, id](const Error& error) {

@@ -19,7 +19,7 @@ enum class ConnectionId : uint64_t {};
 class ConnectionTable {
  public:
   struct Handlers {
-    std::function<void(ConnectionId, AccessLevel, Frame&)> on_frame;
+    std::function<void(ConnectionId, const Principal&, Frame&)> on_frame;
     // Never called inside a method of this class.
     std::function<void(ConnectionId)> on_closed;
   };

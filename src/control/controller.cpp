@@ -5,6 +5,7 @@
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
 #include "control/state/settings.h"
+#include "rpc/rights.h"
 #include "rpc/route_limits.h"
 
 namespace buddy {
@@ -102,13 +103,12 @@ class ControllerProcess final : public Controller {
     if (leader_) leader_->handle_closed_connection(connection);
   }
 
-  void handle_frame(ConnectionId connection, AccessLevel access, const Frame& frame) {
-    const bool has_cluster_key = access == AccessLevel::kCluster;
+  void handle_frame(ConnectionId connection, const Principal& peer, const Frame& frame) {
     proto::RouteRequest route_request;
     proto::AdminRequest admin_request;
     proto::ProcessReport report;
     proto::Leadership leadership;
-    if (frame.type == FrameType::kServerMessage && has_cluster_key &&
+    if (frame.type == FrameType::kServerMessage && has_right(peer, Right::kActAsServer) &&
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
         if (monitor_.needs_reconnect(connection, DiskId{server_message_.heartbeat().disk()}))
@@ -130,13 +130,13 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kStandbyRouteRequest &&
                frame.decode_message(route_request) && is_within_limits(route_request)) {
       answer_standby_request(connection, route_request);
-    } else if (frame.type == FrameType::kLeadership && has_cluster_key &&
+    } else if (frame.type == FrameType::kLeadership && has_right(peer, Right::kActAsController) &&
                frame.decode_message(leadership)) {
       log_.record_leader_heartbeat(leadership.term());
     } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
-      processes_.handle_report(connection, access, std::move(*report.mutable_process()));
+      processes_.handle_report(connection, peer, std::move(*report.mutable_process()));
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
-      if (!has_cluster_key) {
+      if (!has_right(peer, Right::kAdminister)) {
         return send_admin_result(connections_, connection, admin_request.request_id(),
                                  make_error(ErrorCode::kUnauthenticated,
                                             "administrative commands need the cluster key"));

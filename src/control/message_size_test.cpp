@@ -66,6 +66,7 @@ TEST(MessageSizeTest, OversizedRouteRequestClosesOnlyItsConnection) {
     bool is_closed = false;
     const auto channel = connect_channel(
         host, cluster.addresses[cluster.get_leader()], derive_client_credential({}),
+        Service::kController,
         {.on_frame = [](Frame& frame) { EXPECT_EQ(frame.type, FrameType::kLeadership); },
          .on_closed = [&](const Error&) { is_closed = true; }});
     channel->send_message(FrameType::kRouteRequest, request);
@@ -77,9 +78,9 @@ TEST(MessageSizeTest, OversizedRouteRequestClosesOnlyItsConnection) {
 
 TEST(MessageSizeTest, ConnectionReportsOnlyOneGateway) {
   FakeCluster cluster;
-  const auto channel =
-      connect_channel(cluster.world.add_host("client"), cluster.addresses[cluster.get_leader()],
-                      derive_client_credential({}), {.on_frame = [](Frame&) {}});
+  const auto channel = connect_channel(
+      cluster.world.add_host("client"), cluster.addresses[cluster.get_leader()],
+      derive_client_credential({}), Service::kController, {.on_frame = [](Frame&) {}});
   for (const char* name : {"first", "second"}) {
     channel->send_message(
         FrameType::kProcessReport,

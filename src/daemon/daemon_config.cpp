@@ -229,7 +229,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     config.listen_host = read_listen_host(table, config.address);
     table.read_address("metrics_address", config.metrics_address);
     table.read_path("data_directory", config.data_directory);
-    config.cluster = read_client_config(root, AccessLevel::kCluster);
+    config.cluster = read_client_config(root, Right::kActAsServer);
   };
   return load_config<ServerConfig>(path, "server", read_keys);
 }
@@ -250,7 +250,7 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
     table.read_addresses("etcd_endpoints", config.etcd.endpoints);
     config.etcd.tls = read_tls_files(table);
 
-    const ClientConfig cluster = read_client_config(root, AccessLevel::kCluster);
+    const ClientConfig cluster = read_client_config(root, Right::kActAsController);
     const auto& addresses = cluster.controller_addresses;
     options.credential = cluster.credential;
     options.controller_addresses = addresses;
@@ -274,7 +274,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
                                            : std::filesystem::absolute(path).parent_path();
     }
     table.read_address("metrics_address", config.metrics_address);
-    const ClientConfig cluster = read_client_config(root, AccessLevel::kClient);
+    const ClientConfig cluster = read_client_config(root, std::nullopt);
     config.options.client.controller_addresses = cluster.controller_addresses;
     config.options.client.credential = cluster.credential;
     config.options.client.zone = cluster.zone;
@@ -288,7 +288,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
 Result<EtcdConfig> load_etcd_config(const std::filesystem::path& path) {
   const auto read_keys = [](ConfigTable& root, ConfigTable& table, EtcdConfig& config) {
     // The launcher does not use this table, which lets other commands take the file as --config.
-    if (root.contains("cluster")) read_client_config(root, AccessLevel::kCluster);
+    if (root.contains("cluster")) read_client_config(root, Right::kActAsController);
     EtcdMemberOptions& options = config.options;
     table.require({"name", "data_directory", "member"});
     table.read_name("name", options.name);

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "config/config_fixture.h"
+#include "rpc/key_file.h"
 
 namespace buddy {
 namespace {
@@ -28,9 +29,9 @@ capacity = "10G"
 class DaemonConfigTest : public ConfigFixture {
  protected:
   DaemonConfigTest() {
-    const Credential credential = generate_cluster_credential();
-    CHECK(save_credential(directory_ / "cluster.key", credential));
-    CHECK(save_credential(directory_ / "client.key", derive_client_credential(credential)));
+    const Key key = make_shared_cluster_key(generate_secret());
+    CHECK(save_key(directory_ / "cluster.key", key));
+    CHECK(save_key(directory_ / "client.key", derive_key(key, make_shared_client_principal())));
   }
 
   Result<ServerConfig> load_edited(const std::string& original, const std::string& replacement) {

@@ -91,12 +91,12 @@ class RequestSender {
     volume_ = volume.id;
     last_reply_.epoch = volume.epoch;
     for (const DiskId disk : {volume.primary, volume.buddy}) {
-      servers_.push_back(open_channel(state.disks.find(disk)->address));
+      servers_.push_back(open_channel(state.disks.find(disk)->address, Service::kServer));
       servers_.back()->send(
           ClientHello{.client = ClientId{consume_number(input) ^ 1}, .server = disk});
     }
     for (const std::string& address : cluster_.get_controller_addresses())
-      controllers_.push_back(open_channel(address));
+      controllers_.push_back(open_channel(address, Service::kController));
   }
 
   void send_random_request() {
@@ -131,13 +131,13 @@ class RequestSender {
     CHECK(world_.run_until([&] { return has_reply; }, 60s));
   }
 
-  std::unique_ptr<Channel> open_channel(const std::string& address) {
+  std::unique_ptr<Channel> open_channel(const std::string& address, Service service) {
     const auto on_frame = [this](Frame& frame) {
       ClientReply reply;
       if (frame.type == ClientReply::kType && frame.decode_header(reply) && reply.epoch != Epoch{})
         last_reply_ = reply;
     };
-    return connect_channel(host_, address, Deployment::get_credential(),
+    return connect_channel(host_, address, Deployment::get_credential(), service,
                            {.on_frame = on_frame, .on_closed = [](const Error&) {}});
   }
 

@@ -2,13 +2,12 @@
 
 #include <list>
 
-#include "common/check.h"
 #include "common/lifetime.h"
 #include "common/log.h"
-#include "common/version.h"
 #include "rpc/frame_codec.h"
 #include "rpc/handshake.h"
 #include "rpc/message_fragments.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 namespace {
@@ -25,15 +24,15 @@ constexpr Duration kSendStallTimeout = 3s;
 class StreamChannel final : public Channel {
  public:
   StreamChannel(Runtime& runtime, std::unique_ptr<Stream> stream, std::string peer_name,
-                const Credential& credential, Handlers handlers)
+                const Credential& credential, Service service, Handlers handlers)
       : runtime_(runtime),
         stream_(std::move(stream)),
         peer_name_(std::move(peer_name)),
         credential_(credential),
+        service_(service),
         shared_(std::make_shared<SharedState>(SharedState{.handlers = std::move(handlers)})),
-        handshake_timer_(runtime.create_timer([this] { handle_handshake_timeout(); })),
         last_receive_time_(runtime.get_time()) {
-    handshake_timer_->start(kHandshakeTimeout);
+    start_handshake();
     stream_->set_handlers(
         {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
          .on_drained = [this] { send_queued_frames(); },
@@ -43,11 +42,8 @@ class StreamChannel final : public Channel {
   }
 
   void send_hello() {
-    state_ = State::kAwaitingChallenge;
     is_connector_ = true;
-    hello_.level = credential_.level;
-    runtime_.generate_secret(hello_.nonce);
-    send_handshake(hello_);
+    handshake_->send_hello();
   }
 
   void send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) override {
@@ -84,7 +80,14 @@ class StreamChannel final : public Channel {
   }
 
   bool is_ready() const override { return state_ == State::kReady; }
-  AccessLevel get_peer_access() const override { return peer_access_; }
+  const Authentication& get_authentication() const override { return authentication_; }
+
+  void reauthenticate_peer() override {
+    if (!is_ready() || handshake_) return;
+    start_handshake();
+    send_handshake_frame(kHandshakeRestartType, {});
+  }
+
   MonotonicTime get_last_receive_time() const override { return last_receive_time_; }
 
   size_t get_unsent_bytes() const override {
@@ -94,7 +97,7 @@ class StreamChannel final : public Channel {
   bool is_send_queue_full() const override {
     const size_t unsent_bytes = get_unsent_bytes();
     return unsent_bytes > kMaxUnsentBytes &&
-           (peer_access_ != AccessLevel::kCluster || unsent_bytes > 2 * kMaxMessageBytes ||
+           (!is_between_daemons() || unsent_bytes > 2 * kMaxMessageBytes ||
             runtime_.get_time() - queue_progress_time_ > kSendStallTimeout);
   }
 
@@ -116,7 +119,8 @@ class StreamChannel final : public Channel {
   }
 
  private:
-  enum class State { kAwaitingHello, kAwaitingChallenge, kAwaitingResponse, kReady, kClosed };
+  // kRefusing waits for the peer to close, because closing first could discard the refusal.
+  enum class State { kAuthenticating, kRefusing, kReady, kClosed };
 
   // Outlives the channel while a handler, which may destroy the channel, is running.
   struct SharedState {
@@ -154,17 +158,17 @@ class StreamChannel final : public Channel {
     while (!normal_frames_.empty() && has_stream_capacity()) write_first_frame(normal_frames_);
   }
 
-  template <PackedStruct Header>
-  void send_handshake(const Header& header) {
-    write_frame(EncodedFrameHead(Header::kType, encode_struct(header), {}).get_bytes(), {});
+  void send_handshake_frame(FrameType type, ByteSpan header) {
+    write_frame(EncodedFrameHead(type, header, {}).get_bytes(), {});
   }
+
+  bool is_between_daemons() const { return has_right(get_peer(), Right::kActAsServer); }
 
   // The first fragment allocates the whole message.
-  bool accepts_fragments() const {
-    return is_ready() && (is_connector_ || peer_access_ == AccessLevel::kCluster);
-  }
+  bool accepts_fragments() const { return is_ready() && (is_connector_ || is_between_daemons()); }
 
   void handle_data(ByteSpan bytes) {
+    if (state_ == State::kRefusing) return;
     last_receive_time_ = runtime_.get_time();
     const std::shared_ptr<SharedState> shared = shared_;
     const Lifetime::Observer lifetime(lifetime_);
@@ -180,85 +184,50 @@ class StreamChannel final : public Channel {
         shared->handlers.on_frame(**frame);
         continue;
       }
+      const bool was_ready = is_ready();
       if (const Result<> result = handle_handshake(**frame); !result) {
         return reject_peer(result.error());
       }
-      if (is_ready() && shared->handlers.on_ready) shared->handlers.on_ready();
+      if (!was_ready && is_ready() && shared->handlers.on_ready) shared->handlers.on_ready();
     }
   }
 
-  template <PackedStruct Header>
-  bool decode_handshake(State expected_state, const Frame& frame, Header& header) const {
-    return state_ == expected_state && frame.type == Header::kType && frame.decode_header(header);
+  void start_handshake() {
+    handshake_ = std::make_unique<Handshake>(
+        runtime_, credential_, service_,
+        Handshake::Handlers{std::bind_front(&StreamChannel::send_handshake_frame, this),
+                            shared_->handlers.admit_peer});
+    handshake_timer_ = runtime_.create_timer([this] { handle_handshake_timeout(); });
+    handshake_timer_->start(kHandshakeTimeout);
   }
 
   Result<> handle_handshake(const Frame& frame) {
-    if (decode_handshake(State::kAwaitingHello, frame, hello_)) return handle_hello();
-    if (HandshakeChallenge header; decode_handshake(State::kAwaitingChallenge, frame, header)) {
-      return handle_challenge(header);
+    if (!handshake_) {
+      if (!is_connector_ || frame.type != kHandshakeRestartType) {
+        return make_error(ErrorCode::kProtocolViolation, "unexpected frame of type {}", frame.type);
+      }
+      start_handshake();
+      handshake_->send_hello();
+      return {};
     }
-    if (HandshakeResponse header; decode_handshake(State::kAwaitingResponse, frame, header)) {
-      return handle_response(header);
+    RETURN_IF_ERROR(handshake_->handle_frame(frame));
+    return handshake_->is_finished() ? finish_handshake() : Result<>();
+  }
+
+  Result<> finish_handshake() {
+    // The owner has granted rights to the first principal. A new connection gets the new one's.
+    if (is_ready() && handshake_->get_authentication().principal != get_peer()) {
+      return make_error(ErrorCode::kConnectionClosed, "key '{}' has been replaced",
+                        get_peer().name);
     }
-    return make_error(ErrorCode::kProtocolViolation,
-                      "unexpected frame of type {} with header_bytes={}", frame.type,
-                      frame.header.size());
-  }
-
-  static Result<> check_version(uint16_t version) {
-    if (version == kProtocolVersion) return {};
-    return make_error(kVersionMismatchCode,
-                      "the peer speaks protocol version {}, but this is Buddy {} with version {}: "
-                      "install the same release on every host",
-                      version, get_product_version(), kProtocolVersion);
-  }
-
-  // A connector of another version gets the challenge too, so that it can name both versions.
-  Result<> handle_hello() {
-    if (hello_.level != AccessLevel::kClient && hello_.level != credential_.level) {
-      return make_error(ErrorCode::kUnauthenticated, "unknown access level {}", hello_.level);
-    }
-    HandshakeChallenge challenge;
-    runtime_.generate_secret(challenge.nonce);
-    const HandshakeProofs proofs = compute_proofs(
-        hello_.level == AccessLevel::kClient ? derive_client_credential(credential_) : credential_,
-        hello_, challenge);
-    challenge.proof = proofs.listener;
-    expected_proof_ = proofs.connector;
-    state_ = State::kAwaitingResponse;
-    send_handshake(challenge);
-    return {};
-  }
-
-  Result<> handle_challenge(const HandshakeChallenge& challenge) {
-    RETURN_IF_ERROR(check_version(challenge.version));
-    const HandshakeProofs proofs = compute_proofs(credential_, hello_, challenge);
-    RETURN_IF_ERROR(verify_proof(challenge.proof, proofs.listener));
-    send_handshake(HandshakeResponse{proofs.connector});
-    finish_handshake();
-    return {};
-  }
-
-  Result<> handle_response(const HandshakeResponse& response) {
-    RETURN_IF_ERROR(check_version(hello_.version));
-    RETURN_IF_ERROR(verify_proof(response.proof, expected_proof_));
-    finish_handshake();
-    return {};
-  }
-
-  static Result<> verify_proof(const Proof& received, const Proof& expected) {
-    if (are_proofs_equal(received, expected)) return {};
-    return make_error(ErrorCode::kUnauthenticated,
-                      "authentication failed: the two sides have different keys");
-  }
-
-  void finish_handshake() {
-    state_ = State::kReady;
-    peer_access_ = hello_.level;
+    authentication_ = handshake_->get_authentication();
+    handshake_.reset();
     handshake_timer_.reset();
+    state_ = State::kReady;
     shared_->decoder.allow_payloads();
     if (is_receive_paused_) stream_->set_receive_paused(true);
     send_queued_frames();
+    return {};
   }
 
   void handle_handshake_timeout() {
@@ -266,15 +235,19 @@ class StreamChannel final : public Channel {
                  fmt::format("no handshake within {} s", to_seconds(kHandshakeTimeout))});
   }
 
-  void reject_peer(const Error& error) {
-    close({error.code, fmt::format("{}: {}", peer_name_, error.message)});
+  void reject_peer(const Error& cause) {
+    Error error{cause.code, fmt::format("{}: {}", peer_name_, cause.message)};
+    if (state_ == State::kAuthenticating && handshake_->has_sent_refusal()) {
+      state_ = State::kRefusing;
+      refusal_ = std::move(error);
+    } else {
+      close(std::move(error));
+    }
   }
 
   // Takes a copy, because the stream may own the original.
   void close(Error error) {
-    if (const Result<> result = check_version(hello_.version); !result) {
-      error = {kVersionMismatchCode, fmt::format("{}: {}", peer_name_, result.error().message)};
-    }
+    if (refusal_) error = *refusal_;
     if (error.code == kVersionMismatchCode) {
       log_event(LogLevel::kError, "peer_incompatible", "error=\"{}\"", error.message);
     }
@@ -293,15 +266,16 @@ class StreamChannel final : public Channel {
   std::optional<StreamTraffic> final_traffic_;
   const std::string peer_name_;
   const Credential credential_;
+  const Service service_;
   const std::shared_ptr<SharedState> shared_;
-  State state_ = State::kAwaitingHello;
+  State state_ = State::kAuthenticating;
   bool is_connector_ = false;
   MessageAssembler assembler_;
 
   std::unique_ptr<Timer> handshake_timer_;
-  HandshakeHello hello_;
-  Proof expected_proof_{};
-  AccessLevel peer_access_ = AccessLevel::kClient;
+  std::unique_ptr<Handshake> handshake_;  // Null unless one is in progress.
+  std::optional<Error> refusal_;          // Set in kRefusing.
+  Authentication authentication_;
 
   MonotonicTime last_receive_time_;
   bool is_receive_paused_ = false;
@@ -321,18 +295,19 @@ bool Frame::decode_message(google::protobuf::MessageLite& message) const {
 }
 
 std::unique_ptr<Channel> connect_channel(Runtime& runtime, const std::string& address,
-                                         const Credential& credential, Channel::Handlers handlers) {
+                                         const Credential& credential, Service service,
+                                         Channel::Handlers handlers) {
   auto channel = std::make_unique<StreamChannel>(runtime, runtime.connect(address), address,
-                                                 credential, std::move(handlers));
+                                                 credential, service, std::move(handlers));
   channel->send_hello();
   return channel;
 }
 
 std::unique_ptr<Channel> accept_channel(Runtime& runtime, std::unique_ptr<Stream> stream,
-                                        const Credential& credential, Channel::Handlers handlers) {
-  CHECK(credential.level == AccessLevel::kCluster);
+                                        const Credential& credential, Service service,
+                                        Channel::Handlers handlers) {
   return std::make_unique<StreamChannel>(runtime, std::move(stream), "incoming connection",
-                                         credential, std::move(handlers));
+                                         credential, service, std::move(handlers));
 }
 
 }  // namespace buddy

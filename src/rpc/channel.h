@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <functional>
 #include <memory>
 #include <string>
@@ -17,16 +19,25 @@ namespace buddy {
 inline constexpr size_t kMaxFrameHeaderBytes = 1024;
 inline constexpr size_t kMaxFramePayloadBytes = 16 * kMiB;
 
+// Fixed headers are append-only: a field that the sender's release lacks reads as zero, and one
+// that this release lacks is ignored. So zero must mean what releases without the field do.
+template <PackedStruct Header>
+Header decode_fields(ByteSpan bytes) {
+  std::array<std::byte, sizeof(Header)> fields{};
+  copy_bytes(bytes.first(std::min(bytes.size(), fields.size())), fields.data());
+  return std::bit_cast<Header>(fields);
+}
+
 struct Frame {
   FrameType type{};
   ByteSpan header;  // Valid only during on_frame.
   Buffer payload;
 
-  // Returns false unless the header has exactly the size of `value`.
+  // See decode_fields. Returns false if the frame has no header, as with a protobuf message.
   template <PackedStruct Header>
   [[nodiscard]] bool decode_header(Header& value) const {
-    ByteSpan bytes = header;
-    return consume_struct(bytes, value) && bytes.empty();
+    value = decode_fields<Header>(header);
+    return !header.empty();
   }
 
   // Parses the payload. Returns false if it is malformed.
@@ -36,6 +47,14 @@ struct Frame {
 // Frames of one priority arrive in order. An urgent frame overtakes queued normal frames, so that
 // heartbeats never wait behind bulk data.
 enum class Priority { kNormal, kUrgent };
+
+// What a handshake has settled.
+struct Authentication {
+  Principal principal;  // The connector's, on both sides.
+  ClusterKeyId cluster_key_id{};
+  uint16_t version = 0;  // The highest that both sides speak.
+  VersionRange peer_versions;
+};
 
 // A mutually authenticated connection that carries checksummed frames. The runtime's rules on
 // callbacks apply. All frames sent in one loop iteration leave together.
@@ -47,6 +66,8 @@ class Channel {
     std::function<void(Frame&)> on_frame;
     // Called at most once: the stream closed, or the handshake or a frame was invalid.
     std::function<void(const Error&)> on_closed;
+    // Optional, for a listener. An error refuses the handshake, and the connector gets its message.
+    std::function<Result<>(const Authentication&)> admit_peer;
   };
 
   virtual ~Channel() = default;
@@ -61,19 +82,26 @@ class Channel {
   }
 
   // The peer receives `message` as the payload of one frame with an empty header. Above
-  // kMaxFramePayloadBytes it travels in fragments, which a listener accepts only with the cluster
-  // key.
+  // kMaxFramePayloadBytes it travels in fragments, which a listener accepts only from servers
+  // and controllers.
   virtual void send_message(FrameType type, const google::protobuf::MessageLite& message) = 0;
 
   virtual bool is_ready() const = 0;
-  virtual AccessLevel get_peer_access() const = 0;
+  // These three are valid from on_ready.
+  virtual const Authentication& get_authentication() const = 0;
+  // For a listener.
+  const Principal& get_peer() const { return get_authentication().principal; }
+  uint16_t get_version() const { return get_authentication().version; }
+  // Makes the connector of a ready channel repeat the handshake with its current key file, while
+  // frames keep flowing. The channel closes unless that succeeds for the same principal.
+  virtual void reauthenticate_peer() = 0;
   // When bytes last arrived, even part of a frame; the creation time before that.
   virtual MonotonicTime get_last_receive_time() const = 0;
   // Senders bound their queues with this.
   virtual size_t get_unsent_bytes() const = 0;
   // Whether a sender that cannot bound its queue must close the channel. The reports or views of
-  // one disk can exceed any small limit, so a peer with the cluster key may lag while it keeps
-  // reading.
+  // one disk can exceed any small limit, so the channel of a server or a controller may lag while
+  // the peer keeps reading.
   virtual bool is_send_queue_full() const = 0;
   // See Stream::set_send_deadline. It covers the handshake too.
   virtual void set_send_deadline(MonotonicTime deadline) = 0;
@@ -84,11 +112,12 @@ class Channel {
   virtual void set_receive_paused(bool is_paused) = 0;
 };
 
-// Both close the channel if the handshake takes longer than 5 s.
+// `service` is what the listener is. Both close the channel if the handshake takes longer than 5 s.
 std::unique_ptr<Channel> connect_channel(Runtime& runtime, const std::string& address,
-                                         const Credential& credential, Channel::Handlers handlers);
-// `credential` has the level kCluster.
+                                         const Credential& credential, Service service,
+                                         Channel::Handlers handlers);
 std::unique_ptr<Channel> accept_channel(Runtime& runtime, std::unique_ptr<Stream> stream,
-                                        const Credential& credential, Channel::Handlers handlers);
+                                        const Credential& credential, Service service,
+                                        Channel::Handlers handlers);
 
 }  // namespace buddy

@@ -12,8 +12,11 @@ namespace buddy {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 
-constexpr Credential kCredential{.key = {std::byte{1}}};
+const Credential kCredential(make_shared_cluster_key({std::byte{1}}));
+
+const Principal kGateway{.name = "gateway-1", .role = KeyRole::kGateway, .serial = 5};
 
 struct NumberHeader {
   static constexpr FrameType kType = FrameType::kAppend;
@@ -33,13 +36,20 @@ struct Endpoint {
                   numbers.push_back(header.number);
                   if (is_destroyed_by_frame) channel.reset();
                 },
-            .on_closed = [this](const Error& error) { error_code = error.code; }};
+            .on_closed =
+                [this](const Error& error) {
+                  error_code = error.code;
+                  error_message = error.message;
+                },
+            .admit_peer = [this](const Authentication&) { return admission; }};
   }
 
   std::unique_ptr<Channel> channel;
   std::vector<uint32_t> numbers;
   proto::Leadership message;
   std::optional<ErrorCode> error_code;
+  std::string error_message;
+  Result<> admission;
   bool is_destroyed_by_frame = false;
 };
 
@@ -55,8 +65,8 @@ proto::Leadership make_large_message(uint64_t term, size_t size_bytes) {
 class ChannelTest : public testing::Test {
  protected:
   void connect(const Credential& credential) {
-    client_.channel =
-        connect_channel(client_host_, "server:1", credential, client_.make_handlers());
+    client_.channel = connect_channel(client_host_, "server:1", credential, Service::kServer,
+                                      client_.make_handlers());
   }
 
   // Sends `bytes` on a new connection, and returns why the server closed it.
@@ -70,58 +80,123 @@ class ChannelTest : public testing::Test {
     return server_.error_code;
   }
 
+  // Returns whether a frame arrives on a new connection.
+  bool deliver_frame(const Credential& credential) {
+    server_.numbers.clear();
+    connect(credential);
+    client_.channel->send(NumberHeader{1});
+    world_.run_for(1s);
+    return !server_.numbers.empty();
+  }
+
   SimulatedWorld world_;
   SimulatedHost& server_host_ = world_.add_host("server");
   SimulatedHost& client_host_ = world_.add_host("client");
+  Credential server_credential_ = kCredential;
   Endpoint server_;
   Endpoint client_;
   const std::unique_ptr<Listener> listener_ =
       server_host_
           .listen("server:1",
                   [this](std::unique_ptr<Stream> stream) {
-                    server_.channel = accept_channel(server_host_, std::move(stream), kCredential,
-                                                     server_.make_handlers());
+                    server_.channel =
+                        accept_channel(server_host_, std::move(stream), server_credential_,
+                                       Service::kServer, server_.make_handlers());
                   })
           .value();
 };
 
-TEST_F(ChannelTest, DeliversEarlyFramesAndReportsTheAccessLevel) {
-  for (const Credential& credential : {kCredential, derive_client_credential(kCredential)}) {
+TEST_F(ChannelTest, DeliversEarlyFramesAndReportsThePrincipal) {
+  for (const Credential& credential : {kCredential, derive_client_credential(kCredential),
+                                       derive_credential(kCredential, kGateway)}) {
     server_ = {};
     connect(credential);
     client_.channel->send(NumberHeader{1}, Buffer::allocate_zeroed(kMiB));
     client_.channel->send(NumberHeader{2});
     world_.run_for(10s);
     EXPECT_THAT(server_.numbers, ElementsAre(1, 2));
-    EXPECT_EQ(server_.channel->get_peer_access(), credential.level);
+    EXPECT_EQ(server_.channel->get_peer(), credential.get_key()->principal);
     EXPECT_EQ(client_.channel->get_unsent_bytes(), 0U);
   }
 }
 
-TEST_F(ChannelTest, ClientKeyDoesNotGiveClusterAccess) {
-  connect({AccessLevel::kCluster, derive_client_credential(kCredential).key});
-  client_.channel->send(NumberHeader{1});
-  world_.run_for(1s);
-  EXPECT_EQ(client_.error_code, ErrorCode::kUnauthenticated);
-  EXPECT_TRUE(server_.numbers.empty());
+TEST_F(ChannelTest, HolderCannotChangeItsPrincipal) {
+  const Key key = derive_key(*kCredential.get_key(), kGateway);
+  for (const Principal& principal :
+       {Principal{"gateway-2", KeyRole::kGateway, false, 5},
+        Principal{"gateway-1", KeyRole::kServer, false, 5},
+        Principal{"gateway-1", KeyRole::kGateway, true, 5},
+        Principal{"gateway-1", KeyRole::kGateway, false, 6}, make_shared_client_principal()}) {
+    EXPECT_FALSE(deliver_frame(Credential(Key{principal, key.secrets})));
+    EXPECT_EQ(client_.error_code, ErrorCode::kUnauthenticated);
+  }
 }
 
-TEST_F(ChannelTest, BothSidesRefuseAnotherProtocolVersion) {
-  const HandshakeHello hello{.version = 1};
+TEST_F(ChannelTest, ServerKeyVerifiesEveryPrincipalButOnlyAsAServer) {
+  server_credential_ = derive_credential(kCredential, {"server-1", KeyRole::kServer});
+  EXPECT_TRUE(deliver_frame(kCredential));
+  EXPECT_TRUE(deliver_frame(derive_client_credential(kCredential)));
+  EXPECT_TRUE(deliver_frame(derive_credential(kCredential, kGateway)));
+  EXPECT_FALSE(
+      find_peer_secret(server_credential_.get_key()->secrets[0], Service::kController, kGateway));
+
+  client_.channel = connect_channel(client_host_, "server:1", kCredential, Service::kController,
+                                    client_.make_handlers());
+  world_.run_for(1s);
+  EXPECT_THAT(client_.error_message, HasSubstr("belongs to a server"));
+}
+
+TEST_F(ChannelTest, BothSidesLearnWhyTheListenerRefusesAKey) {
+  server_.admission = make_error(ErrorCode::kUnauthenticated, "revoked");
+  EXPECT_FALSE(deliver_frame(kCredential));
+  EXPECT_EQ(client_.error_message, "server:1: revoked");
+  EXPECT_EQ(server_.error_message, "incoming connection: revoked");
+}
+
+TEST_F(ChannelTest, OpenChannelMovesToANewClusterKey) {
+  auto key = std::make_shared<Key>(*kCredential.get_key());
+  const Credential credential([&] { return std::make_shared<const Key>(*key); });
+  Key rotated = *key;
+  rotated.secrets.push_back(derive_secrets(key->principal, ClusterKeyId{9}, {std::byte{2}}));
+  server_credential_ = Credential(rotated);
+  ASSERT_TRUE(deliver_frame(credential));
+  EXPECT_EQ(server_.channel->get_authentication().cluster_key_id, kVersion1ClusterKeyId);
+
+  *key = rotated;
+  server_.channel->reauthenticate_peer();
+  client_.channel->send(NumberHeader{2}, Buffer::allocate_zeroed(kMiB));
+  world_.run_for(10s);
+  EXPECT_THAT(server_.numbers, ElementsAre(1, 2));
+  EXPECT_EQ(server_.channel->get_authentication().cluster_key_id, ClusterKeyId{9});
+  EXPECT_FALSE(server_.error_code || client_.error_code);
+
+  *key = derive_key(rotated, kGateway);
+  server_.channel->reauthenticate_peer();
+  world_.run_for(1s);
+  EXPECT_TRUE(server_.error_code && client_.error_code);
+}
+
+TEST_F(ChannelTest, UsesTheHighestCommonVersionOrNamesBothRanges) {
+  server_credential_.set_versions({.max = 9, .min = 8});
+  Credential credential = kCredential;
+  credential.set_versions({.max = 8, .min = 7});
+  ASSERT_TRUE(deliver_frame(credential));
+  EXPECT_EQ(server_.channel->get_version(), 8);
+  EXPECT_EQ(client_.channel->get_version(), 8);
+  EXPECT_EQ(client_.channel->get_authentication().peer_versions.max, 9);
+
+  credential.set_versions({.max = 7, .min = 7});
+  EXPECT_FALSE(deliver_frame(credential));
+  EXPECT_EQ(client_.error_code, kVersionMismatchCode);
+  EXPECT_THAT(client_.error_message, HasSubstr("protocol versions 8 to 9"));
+  EXPECT_THAT(server_.error_message, HasSubstr("protocol version 7"));
+}
+
+TEST_F(ChannelTest, NamesTheVersionOfAPeerWithProtocol6) {
+  const std::array<uint8_t, 20> hello{6, 0, 2};
   EXPECT_EQ(send_raw(EncodedFrameHead(HandshakeHello::kType, encode_struct(hello), {}).get_bytes()),
             kVersionMismatchCode);
-
-  std::unique_ptr<Stream> accepted;
-  const auto listener = server_host_.listen("server:2", [&](std::unique_ptr<Stream> stream) {
-    const HandshakeChallenge challenge{.version = 1};
-    accepted = std::move(stream);
-    accepted->set_handlers({.on_data = [](ByteSpan) {}, .on_closed = [](const Error&) {}});
-    accepted->send_copy(
-        EncodedFrameHead(HandshakeChallenge::kType, encode_struct(challenge), {}).get_bytes());
-  });
-  client_.channel = connect_channel(client_host_, "server:2", kCredential, client_.make_handlers());
-  world_.run_for(1s);
-  EXPECT_EQ(client_.error_code, kVersionMismatchCode);
+  EXPECT_THAT(server_.error_message, HasSubstr("protocol version 6,"));
 }
 
 TEST_F(ChannelTest, RefusesAReplayedSession) {
@@ -140,7 +215,9 @@ TEST_F(ChannelTest, RefusesAReplayedSession) {
 
 TEST_F(ChannelTest, RefusesEverythingButAHandshakeAtFirst) {
   const NumberHeader header;
-  const HandshakeHello hello;
+  const HandshakeHello hello{.versions = kProtocolVersions,
+                             .service = Service::kServer,
+                             .principal = pack_principal(make_shared_cluster_principal())};
   const Buffer payload = Buffer::allocate_zeroed(1);
   EXPECT_EQ(send_raw(EncodedFrameHead(header.kType, encode_struct(header), {}).get_bytes()),
             ErrorCode::kProtocolViolation);
@@ -236,9 +313,24 @@ std::vector<std::byte> encode_example_frame() {
 TEST(FrameCodecTest, MatchesGoldenBytes) {
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_example_frame(), "")),
             "adda5be403e76aeb1e5d7dd53f94b7e404000000040026000700000064617461");
-  const HandshakeProofs proofs = compute_proofs(kCredential, {.version = 1}, {.version = 1});
+  const HandshakeHello hello{
+      .versions = {8, 7}, .service = Service::kServer, .principal = pack_principal(kGateway)};
+  const HandshakeProofs proofs =
+      compute_proofs(derive_key(*kCredential.get_key(), kGateway).secrets[0].server_secret,
+                     encode_struct(hello), encode_struct(HandshakeChallenge{.versions = {7, 7}}));
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_struct(proofs), "")),
-            "3d2f052e4526fd1684b02d18ed8b0b2e64436f31d1a78891c7cc82e38d0de1bc");
+            "5a633171d75352264cb000740d75cc1206333fc3313fb54e2b7c53adca3baf17");
+}
+
+TEST(FrameCodecTest, MissingFieldIsZeroAndUnknownFieldIsIgnored) {
+  struct LaterHeader {
+    uint32_t number = 7;
+    uint32_t added_number = 8;
+  };
+  const auto later = decode_fields<LaterHeader>(encode_struct(NumberHeader{1}));
+  EXPECT_EQ(later.number, 1);
+  EXPECT_EQ(later.added_number, 0);
+  EXPECT_EQ(decode_fields<NumberHeader>(encode_struct(LaterHeader{})).number, 7);
 }
 
 TEST(FrameCodecTest, DecodesAFrameSplitAtAnyByte) {

@@ -6,7 +6,6 @@
 #include "common/log.h"
 #include "health/stall_bound.h"
 #include "rpc/control.pb.h"
-#include "rpc/handshake.h"
 
 namespace buddy {
 namespace {
@@ -98,7 +97,7 @@ class LeaderFollower final : public ControllerConnection {
 
   void open_link(Link& link) {
     link.channel = connect_channel(
-        runtime_, link.address, credential_,
+        runtime_, link.address, credential_, Service::kController,
         {.on_ready =
              [this, &link] {
                if (handlers_->on_connected) handlers_->on_connected(*link.channel);

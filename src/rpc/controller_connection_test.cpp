@@ -15,9 +15,9 @@ struct FakeController {
   explicit FakeController(SimulatedHost& host) : host(host) {
     listener = host.listen(host.get_name() + ":1",
                            [this](std::unique_ptr<Stream> stream) {
-                             channel =
-                                 accept_channel(this->host, std::move(stream), credential,
-                                                {.on_frame = [this](Frame&) { ++received_count; }});
+                             channel = accept_channel(
+                                 this->host, std::move(stream), credential, Service::kController,
+                                 {.on_frame = [this](Frame&) { ++received_count; }});
                              send_leadership();
                            })
                    .value();
@@ -92,12 +92,12 @@ TEST_F(ControllerConnectionTest, StartsANewSessionAfterAPartition) {
 }
 
 TEST_F(ControllerConnectionTest, ReportsAWrongKey) {
-  connect({.key = {std::byte{1}}});
+  connect(Credential(make_shared_cluster_key({std::byte{1}})));
   EXPECT_EQ(connection_->get_last_error().code, ErrorCode::kUnauthenticated);
 }
 
 TEST_F(ControllerConnectionTest, ReportsTheRefusalOfAControllerThatMayLead) {
-  first_.credential = {.key = {std::byte{1}}};
+  first_.credential = Credential(make_shared_cluster_key({std::byte{1}}));
   connect();
   EXPECT_EQ(connection_->get_last_error().code, ErrorCode::kUnavailable);
   EXPECT_NE(connection_->get_last_error().message.find("first:1"), std::string::npos);

@@ -1,43 +1,44 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
-#include <cstdint>
-#include <string>
+#include <functional>
+#include <memory>
 
-#include "common/buffer.h"
-#include "common/result.h"
+#include "rpc/key.h"
+#include "rpc/protocol_version.h"
 
 namespace buddy {
 
-enum class AccessLevel : uint8_t {
-  // Gateways and native clients: routes and volume I/O.
-  kClient = 1,
-  // Servers, controllers and administrators: everything.
-  kCluster = 2,
+// What a process presents in its handshakes. Copies are cheap, and any thread may use them.
+class Credential {
+ public:
+  // Called for each handshake, so a replaced key file takes effect without a restart.
+  using KeySource = std::function<std::shared_ptr<const Key>()>;
+
+  // The cluster key of version 1 that consists of zeros, for tests.
+  Credential() : Credential(make_shared_cluster_key({})) {}
+  explicit Credential(Key key)
+      : source_([shared = std::make_shared<const Key>(std::move(key))] { return shared; }) {}
+  explicit Credential(KeySource source) : source_(std::move(source)) {}
+
+  std::shared_ptr<const Key> get_key() const { return source_(); }
+
+  VersionRange get_versions() const { return versions_; }
+  void set_versions(VersionRange versions) { versions_ = versions; }
+
+ private:
+  KeySource source_;
+  VersionRange versions_ = kProtocolVersions;
 };
 
-// A shared secret. The client key is derived from the cluster key, so a listener verifies both
-// levels, while a VM host that holds only the client key cannot administer the cluster.
-struct Credential {
-  AccessLevel level = AccessLevel::kCluster;
-  std::array<std::byte, 32> key{};
-};
+// `issuer` is an administrator's. The result has the same versions.
+inline Credential derive_credential(const Credential& issuer, const Principal& principal) {
+  Credential credential(derive_key(*issuer.get_key(), principal));
+  credential.set_versions(issuer.get_versions());
+  return credential;
+}
 
-using Digest = std::array<std::byte, 32>;
-
-// HMAC-SHA256.
-Digest compute_hmac(const Credential& credential, ByteSpan message);
-
-// Returns a client credential unchanged.
-Credential derive_client_credential(const Credential& cluster_credential);
-
-// The functions below use the operating system, so deterministic code does not call them.
-
-Credential generate_cluster_credential();
-// Creates a key file that records the level and is readable by its owner only. Never overwrites.
-Result<> save_credential(const std::string& path, const Credential& credential);
-// Refuses a file that other users can access.
-Result<Credential> load_credential(const std::string& path);
+inline Credential derive_client_credential(const Credential& issuer) {
+  return derive_credential(issuer, make_shared_client_principal());
+}
 
 }  // namespace buddy

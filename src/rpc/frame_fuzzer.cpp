@@ -51,8 +51,8 @@ void fuzz_handshake(ByteSpan input) {
   SimulatedHost& host = world.add_host("host");
   std::unique_ptr<Channel> channel;
   const auto listener = host.listen("host:1", [&](std::unique_ptr<Stream> stream) {
-    channel =
-        accept_channel(host, std::move(stream), Credential(), {.on_ready = [] { CHECK(false); }});
+    channel = accept_channel(host, std::move(stream), Credential(), Service::kServer,
+                             {.on_ready = [] { CHECK(false); }});
   });
   const std::unique_ptr<Stream> stream = host.connect("host:1");
   stream->set_handlers({.on_data = [](ByteSpan) {}, .on_closed = [](const Error&) {}});

@@ -15,12 +15,14 @@ constexpr Duration kFirstFrameTimeout = 10s;
 Connection::Connection(Runtime& runtime, const std::string& address, const Credential& credential,
                        Handler& handler)
     : handler_(&handler),
-      channel_(connect_channel(runtime, address, credential, make_channel_handlers())) {}
+      channel_(connect_channel(runtime, address, credential, Service::kServer,
+                               make_channel_handlers())) {}
 
 Connection::Connection(Runtime& runtime, std::unique_ptr<Stream> stream,
                        const Credential& credential, Handler& handler)
     : handler_(&handler),
-      channel_(accept_channel(runtime, std::move(stream), credential, make_channel_handlers())) {}
+      channel_(accept_channel(runtime, std::move(stream), credential, Service::kServer,
+                              make_channel_handlers())) {}
 
 Channel::Handlers Connection::make_channel_handlers() {
   return {.on_ready = [this] { handler_->handle_ready(*this); },

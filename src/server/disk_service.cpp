@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "rpc/rights.h"
 #include "rpc/server_condition.h"
 #include "rpc/space_limits.h"
 #include "rpc/timing.h"
@@ -15,8 +16,8 @@ constexpr uint64_t kTicksPerSecond = 1s / kHeartbeatInterval;
 // The tick after a probe reports a lagging disk, before a member's hung disk can cause a failover.
 constexpr uint64_t kTicksPerProbe = kTicksPerSecond - 1;
 
-bool has_cluster_access(const Connection& connection) {
-  return connection.get_channel().get_peer_access() == AccessLevel::kCluster;
+bool is_from_server(const Connection& connection) {
+  return has_right(connection.get_channel().get_peer(), Right::kActAsServer);
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
                 }),
       fill_acceptor_(runtime, options.credential,
                      [this](std::unique_ptr<Connection> connection, Frame& frame) {
-                       if (has_cluster_access(*connection) && frame.type == FrameType::kFillOpen) {
+                       if (is_from_server(*connection) && frame.type == FrameType::kFillOpen) {
                          fill_receiver_.accept_connection(std::move(connection), frame);
                        }
                      }) {
@@ -191,7 +192,7 @@ void DiskService::route_connection(std::unique_ptr<Connection> connection,
                                    const Frame& first_frame) {
   if (first_frame.type == FrameType::kClientHello) {
     clients_.accept_connection(std::move(connection), first_frame);
-  } else if (first_frame.type == FrameType::kPeerHello && has_cluster_access(*connection)) {
+  } else if (first_frame.type == FrameType::kPeerHello && is_from_server(*connection)) {
     links_.accept_connection(std::move(connection), first_frame);
   }
 }

@@ -103,7 +103,7 @@ class DiskService final : private ReplicaHost {
   DamageTracker damage_;
   std::unique_ptr<SnapshotClient> snapshot_client_ =
       create_snapshot_client(runtime_, {.controller_addresses = options_.controller_addresses,
-                                        .credential = derive_client_credential(options_.credential),
+                                        .credential = options_.credential,
                                         .io_timeout = kServerHoldTimeout,
                                         .ignores_rate_limits = true});
   ReplicaTable replicas_;

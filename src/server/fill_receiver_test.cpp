@@ -93,7 +93,7 @@ class FillReceiverTest : public storage::StoreTestBase {
   const std::unique_ptr<Listener> listener_ =
       host.listen("server:1", [this](auto stream) { acceptor_.accept(std::move(stream)); }).value();
   const std::unique_ptr<Channel> channel_ = connect_channel(
-      world.add_host("source"), "server:1", {},
+      world.add_host("source"), "server:1", {}, Service::kServer,
       {.on_frame = [this](Frame& frame) { ASSERT_TRUE(frame.decode_header(reply_.emplace())); },
        .on_closed = [](const Error& error) { ADD_FAILURE() << error.message; }});
 };

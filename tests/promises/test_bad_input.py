@@ -13,8 +13,10 @@ import pytest
 from harness import MIB
 from transports import NBD_REQUEST_MAGIC, NbdSession, connect_socket
 
-PROTOCOL_VERSION = 6
-CLIENT_LEVEL, CLUSTER_LEVEL = 1, 2
+PROTOCOL_VERSION = 7
+CONTROLLER_SERVICE, SERVER_SERVICE = 1, 2
+CLIENT_PRINCIPAL = struct.pack("<QBB6x128s", 0, 6, 0, b"client")
+CLUSTER_PRINCIPAL = struct.pack("<QBB6x128s", 0, 1, 0, b"cluster")
 HELLO_TYPE, RESPONSE_TYPE = 1, 3
 CLIENT_HELLO_TYPE, CLIENT_PING_TYPE, CLIENT_REQUEST_TYPE = 16, 17, 18
 FRAME_TYPES = [0, *range(16, 20), *range(32, 45), *range(64, 67), *range(80, 88), 0xffff]
@@ -39,17 +41,24 @@ def read_key(cluster, name):
 
 def list_native_addresses(cluster):
     server, controller = (cluster.get_processes()[name] for name in ("server-1", "controller-1"))
-    return [(server["host"], server["first_port"]), (server["host"], server["fill_ports"][0]),
-            (controller["host"], controller["first_port"])]
+    return [(server["host"], server["first_port"], SERVER_SERVICE),
+            (server["host"], server["fill_ports"][0], SERVER_SERVICE),
+            (controller["host"], controller["first_port"], CONTROLLER_SERVICE)]
 
 
-def open_channel(address, level, key):
-    connection = socket.create_connection(address, timeout=30)
+def open_channel(address, principal, key):
+    connection = socket.create_connection(address[:2], timeout=30)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    hello = struct.pack("<HBx", PROTOCOL_VERSION, level) + os.urandom(16)
+    service = address[2]
+    if principal == CLUSTER_PRINCIPAL:
+        label = b"buddy-servers" if service == SERVER_SERVICE else b"buddy-controllers"
+        key = hmac.digest(hmac.digest(key, label, "sha256"), principal, "sha256")
+    hello = struct.pack("<HHB3x2Q16s", PROTOCOL_VERSION, PROTOCOL_VERSION, service, 0, 0,
+                        os.urandom(16)) + principal
     connection.sendall(encode_frame(HELLO_TYPE, hello))
-    challenge = connection.makefile("rb", buffering=0).read(24 + 36)[24:]
-    digest = hmac.digest(key, b"buddy-handshake\0" + hello + challenge[:20] + bytes(16), "sha256")
+    challenge = connection.makefile("rb", buffering=0).read(24 + 48)[24:]
+    transcript = b"buddy-handshake\0" + struct.pack("<H", len(hello)) + hello + challenge[16:]
+    digest = hmac.digest(key, transcript, "sha256")
     connection.sendall(encode_frame(RESPONSE_TYPE, digest[16:]))
     return connection
 
@@ -90,29 +99,30 @@ def test_only_the_right_key_gets_a_reply(serving_cluster):
     addresses = list_native_addresses(serving_cluster)
     ping = encode_frame(CLIENT_PING_TYPE, bytes(8))
     frames = encode_client_hello(serving_cluster, "server-1") + ping
-    with open_channel(addresses[0], CLIENT_LEVEL, client_key) as connection:
+    with open_channel(addresses[0], CLIENT_PRINCIPAL, client_key) as connection:
         connection.sendall(frames)
         assert connection.recv(MIB) == ping
     for address in addresses:
-        for level, key in [(CLIENT_LEVEL, bytes(32)), (CLUSTER_LEVEL, client_key)]:
-            assert send_until_closed(open_channel(address, level, key), frames, False) == b""
-        assert send_until_closed(socket.create_connection(address, 30), frames, False) == b""
+        for principal, key in [(CLIENT_PRINCIPAL, bytes(32)), (CLUSTER_PRINCIPAL, client_key)]:
+            assert send_until_closed(open_channel(address, principal, key), frames, False) == b""
+        assert send_until_closed(socket.create_connection(address[:2], 30), frames, False) == b""
 
 
 def test_malformed_frames_leave_the_daemons_serving(serving_cluster):
     generator = random.Random(1)
-    levels = [(CLIENT_LEVEL, read_key(serving_cluster, "client.key")),
-              (CLUSTER_LEVEL, read_key(serving_cluster, "cluster.key"))]
+    principals = [(CLIENT_PRINCIPAL, read_key(serving_cluster, "client.key")),
+                  (CLUSTER_PRINCIPAL, read_key(serving_cluster, "cluster.key"))]
     for address in list_native_addresses(serving_cluster):
-        send_until_closed(socket.create_connection(address, 30), generator.randbytes(MIB), False)
-        for level, key in levels:
+        send_until_closed(socket.create_connection(address[:2], 30), generator.randbytes(MIB),
+                          False)
+        for principal, key in principals:
             oversized_frame = encode_frame(CLIENT_REQUEST_TYPE, payload_bytes=2**32 - 1)
-            send_until_closed(open_channel(address, level, key), oversized_frame, False)
+            send_until_closed(open_channel(address, principal, key), oversized_frame, False)
             for frame_type in FRAME_TYPES:
                 for header_bytes in range(0, 80, 8):
                     frame = encode_frame(frame_type, generator.randbytes(header_bytes),
                                          generator.randbytes(generator.choice([0, 3, 4096])))
-                    send_until_closed(open_channel(address, level, key), frame + frame[:-1])
+                    send_until_closed(open_channel(address, principal, key), frame + frame[:-1])
 
 
 def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster):
@@ -127,7 +137,8 @@ def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster)
 
     def exchange(frame):
         """Returns the reply's status, or None if the server closes the connection."""
-        with open_channel((server["host"], server["first_port"]), CLIENT_LEVEL, key) as connection:
+        address = (server["host"], server["first_port"], SERVER_SERVICE)
+        with open_channel(address, CLIENT_PRINCIPAL, key) as connection:
             connection.sendall(hello + frame)
             reply = connection.makefile("rb").read(24 + 32)
             return struct.unpack_from("<Q", reply, 32)[0] if reply else None

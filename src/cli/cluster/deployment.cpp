@@ -9,7 +9,7 @@
 #include "cli/cluster/rename_check.h"
 #include "daemon/daemon_config.h"
 #include "etcd/launcher/tls_files.h"
-#include "rpc/credentials.h"
+#include "rpc/key_file.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
 
@@ -172,9 +172,10 @@ Result<> create_credentials(const fs::path& directory) {
   fs::remove_all(partial);
   RETURN_IF_ERROR(create_private_directory(partial));
   RETURN_IF_ERROR(create_private_directory(partial / kTlsDirectory));
-  const Credential credential = generate_cluster_credential();
-  RETURN_IF_ERROR(save_credential(partial / kClusterKeyFile, credential));
-  RETURN_IF_ERROR(save_credential(partial / kClientKeyFile, derive_client_credential(credential)));
+  const Key key = make_shared_cluster_key(generate_secret());
+  RETURN_IF_ERROR(save_key(partial / kClusterKeyFile, key));
+  RETURN_IF_ERROR(
+      save_key(partial / kClientKeyFile, derive_key(key, make_shared_client_principal())));
   RETURN_IF_ERROR(generate_tls_files(partial / kTlsDirectory));
   fs::rename(partial, directory);
   return sync_parent_directory(fs::absolute(directory));

@@ -1,6 +1,7 @@
 #include "control/membership/process_registry.h"
 
 #include "common/version.h"
+#include "rpc/rights.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -83,10 +84,10 @@ void ProcessRegistry::send_report() {
   });
 }
 
-void ProcessRegistry::handle_report(ConnectionId connection, AccessLevel access,
+void ProcessRegistry::handle_report(ConnectionId connection, const Principal& peer,
                                     proto::ProcessStatus process) {
   const MonotonicTime now = runtime_.get_time();
-  if (process.role() == "controller" && access == AccessLevel::kCluster) {
+  if (process.role() == "controller" && has_right(peer, Right::kActAsController)) {
     const auto entry = controllers_.find(process.address());
     if (entry != controllers_.end()) entry->second = {std::move(process), connection, now};
     return;

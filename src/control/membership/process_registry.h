@@ -20,7 +20,7 @@ class ProcessRegistry {
   ProcessRegistry(Runtime& runtime, const ControllerOptions& options, const ReplicatedLog& log,
                   ConnectionTable& connections);
 
-  void handle_report(ConnectionId connection, AccessLevel access, proto::ProcessStatus process);
+  void handle_report(ConnectionId connection, const Principal& peer, proto::ProcessStatus process);
   // The connection belongs to a gateway or to a program that uses the client library.
   void handle_route_request(ConnectionId connection) { client_connections_.insert(connection); }
   void handle_closed_connection(ConnectionId connection);

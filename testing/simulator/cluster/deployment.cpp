@@ -9,7 +9,7 @@
 namespace buddy {
 namespace {
 
-constexpr Credential kClusterCredential{.key = {std::byte{1}}};
+const Credential kClusterCredential(make_shared_cluster_key({std::byte{1}}));
 
 }  // namespace
 

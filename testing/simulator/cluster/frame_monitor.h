@@ -14,10 +14,8 @@ namespace buddy {
 struct ObservedFrame {
   template <PackedStruct Header>
   std::optional<Header> decode_header() const {
-    Header value;
-    ByteSpan bytes = header;
-    if (type != Header::kType || !consume_struct(bytes, value)) return {};
-    return value;
+    if (type != Header::kType) return {};
+    return decode_fields<Header>(header);
   }
 
   template <typename Message>
