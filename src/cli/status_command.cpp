@@ -127,12 +127,14 @@ void print_reasons(const proto::ClusterStatus& status) {
 
 // Says why stopping a server is not known to be safe. Empty if it is.
 std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status,
-                                           bool needs_two_zones) {
+                                           bool needs_separation) {
   std::vector<std::string> reasons;
+  const bool needs_two_zones = needs_separation && status.pending_zone_move_count() > 0;
   if (status.volumes().degraded() + status.volumes().unavailable() > 0)
     reasons.push_back(fmt::format("volumes are {}", format_volume_counts(status)));
   for (const proto::Finding& finding : status.findings()) {
     if (std::ranges::count(kAwaitedFindingCodes, finding.code()) > 0 ||
+        (needs_separation && finding.code() == "volumes_on_one_host") ||
         (needs_two_zones && finding.code() == "volumes_in_one_zone"))
       reasons.push_back(finding.message());
   }
@@ -198,7 +200,7 @@ class StatusCommand : public AdminCommand {
       RETURN_IF_ERROR(reply);
       const proto::ClusterStatus& status = reply->status();
       std::vector<std::string> reason_list =
-          list_wait_reasons(status, !is_volumes_only_ && status.pending_zone_move_count() > 0);
+          list_wait_reasons(status, /*needs_separation=*/!is_volumes_only_);
       if (!is_volumes_only_) add_control_plane_reasons(status, reason_list);
       Duration timeout = timeout_.value_or(0s);
       const std::string_view unconfirmed_state = describe_unconfirmed_state(status, elapsed);

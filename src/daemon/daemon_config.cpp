@@ -10,6 +10,7 @@
 #include "admin/cluster_settings.h"
 #include "common/log.h"
 #include "common/quantities.h"
+#include "rpc/validation.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
 
@@ -157,6 +158,10 @@ Result<Config> load_config(const std::filesystem::path& path, const std::string&
 
 void read_tuning(ConfigTable& table, ServerConfig& config) {
   read_log_level(table, config.log_level);
+  table.read_scalar("physical_host", [&](const std::string& text) {
+    config.physical_host = text;
+    return validate_physical_host(text);
+  });
   table.read_count("loops", config.loop_count, 1, kMaxLoopCount);
   table.read_size("capacity", config.capacity_bytes);
   table.read("allow_overcommit", config.is_overcommit_allowed);
@@ -333,6 +338,7 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                      .loop_count = config.loop_count,
                      .zone = config.zone,
                      .rack = config.rack,
+                     .physical_host = config.physical_host,
                      .address = join_address(address.host, port),
                      .listen_address = join_address(config.listen_host, port),
                      .fill_address = join_address(address.host, port + 1),

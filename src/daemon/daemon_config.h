@@ -32,6 +32,7 @@ struct ServerConfig : DaemonConfig {
   std::string name;
   std::string zone;
   std::string rack;
+  std::string physical_host;  // Empty selects the host of `address`.
   std::string address;
   std::string listen_host;
   std::string data_directory;

@@ -40,6 +40,19 @@ Result<> validate_name(std::string_view kind, std::string_view name) {
                     kind, quote_text(name), kMaxNameBytes);
 }
 
+Result<> validate_physical_host(std::string_view host) {
+  const auto is_allowed = [](char character) {
+    return is_alphanumeric(character) ||
+           std::string_view(".-_:").find(character) != std::string_view::npos;
+  };
+  if (!host.empty() && host.size() <= kMaxAddressBytes && std::ranges::all_of(host, is_allowed))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid physical_host {}: expected 1 to {} letters, digits, '.', '_', '-' and "
+                    "':'",
+                    quote_text(host), kMaxAddressBytes);
+}
+
 Result<> validate_volume_size(uint64_t size_bytes) {
   if (size_bytes > 0 && size_bytes <= kMaxVolumeBytes && size_bytes % kVolumeSizeUnitBytes == 0)
     return {};
@@ -80,6 +93,8 @@ Result<> validate_server(const proto::ServerDescription& description) {
     return make_error(ErrorCode::kInvalidArgument, "invalid address {}: expected 1 to {} bytes",
                       quote_text(*address), kMaxAddressBytes);
   }
+  if (!description.physical_host().empty())
+    RETURN_IF_ERROR(validate_physical_host(description.physical_host()));
   if (description.loop_index() >= kMaxLoopCount) {
     return make_error(ErrorCode::kInvalidArgument, "loop_index is {}, expected less than {}",
                       description.loop_index(), kMaxLoopCount);

@@ -16,6 +16,7 @@ std::string quote_text(std::string_view text);
 
 // `kind` names the value in the error message, such as "volume name".
 Result<> validate_name(std::string_view kind, std::string_view name);
+Result<> validate_physical_host(std::string_view host);
 Result<> validate_volume_size(uint64_t size_bytes);
 Result<> validate_volume_limits(uint64_t max_operations_per_second, uint64_t max_bytes_per_second);
 Result<> validate_volume(const proto::VolumeSpecification& specification);

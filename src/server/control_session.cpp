@@ -88,6 +88,7 @@ void ControlSession::send_registration() {
   description.set_loop_count(options_.loop_count);
   description.set_zone(options_.zone);
   description.set_rack(options_.rack);
+  description.set_physical_host(options_.physical_host);
   description.set_address(options_.address);
   description.set_fill_address(options_.fill_address);
   description.set_capacity_bytes(store_.get_space_usage().capacity_bytes);

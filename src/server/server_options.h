@@ -15,13 +15,14 @@ namespace buddy {
 // Separates the name of a quarantined store from its random suffix.
 inline constexpr std::string_view kQuarantineInfix = ".quarantined-";
 
-// The settings of one event loop of a storage server. Loops share only the name, zone and rack.
+// The settings of one event loop of a storage server. Loops share only the name and the location.
 struct ServerOptions {
   std::string name;
   uint32_t loop_index = 0;
   uint32_t loop_count = 1;
   std::string zone;
   std::string rack;
+  std::string physical_host;  // Empty selects the host of `address`.
 
   // Clients and peers connect to `address`, fill sources to `fill_address`. The listen addresses
   // may differ from these, for example by naming 0.0.0.0.

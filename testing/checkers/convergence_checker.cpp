@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "checkers/host_checker.h"
 #include "checkers/violation.h"
 
 namespace buddy {
 namespace {
 
 Result<> check_members(Deployment& deployment, const Volume& volume) {
-  if (!is_synchronized(volume)) {
+  if (!is_synchronized(volume) || has_members_on_one_host(deployment, volume)) {
     return make_violation("convergence: {}", describe_volume(deployment.get_state(), volume));
   }
   if (deployment.get_state().has_damaged_member(volume)) {

@@ -245,8 +245,8 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
       copy == nullptr ? 0 : std::min(count_data_bytes(copy->tail), count_queued_bytes(server));
   const auto is_candidate = [&](DiskId candidate) {
     const SimulatedServer& other = deployment_.get_server(candidate);
-    return &other != &server && is_usable(candidate) && is_connected(server, other, tail_bytes) &&
-           reaches_control_plane(other);
+    return other.get_physical_host() != server.get_physical_host() && is_usable(candidate) &&
+           is_connected(server, other, tail_bytes) && reaches_control_plane(other);
   };
   const ClusterState& state = deployment_.get_state();
   const auto may_replace_partner = [&](DiskId member) {

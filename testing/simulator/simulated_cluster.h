@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "checkers/budget_checker.h"
+#include "checkers/host_checker.h"
 #include "checkers/reply_checker.h"
 #include "checkers/stall_checker.h"
 #include "checkers/volume_set_checker.h"
@@ -111,6 +112,7 @@ class SimulatedCluster : public Deployment {
   BudgetChecker budget_checker_;
   StallChecker stall_checker_;
   VolumeSetChecker volume_set_checker_;
+  HostChecker host_checker_;
   double record_sample_probability_ = 1;
   std::map<VolumeId, std::string> volume_descriptions_;
   std::vector<StepTrigger> triggers_;

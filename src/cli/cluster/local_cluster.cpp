@@ -33,9 +33,10 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
   return lock;
 }
 
-// The servers share one disk, on which their sparse stores may add up to more than its size.
+// The servers stand for separate hosts. They share one disk, on which their sparse stores may add
+// up to more than its size.
 Result<Topology> load_local_topology(const fs::path& path) {
-  auto topology = load_topology(path);
+  auto topology = load_topology(path, /*are_servers_independent=*/true);
   RETURN_IF_ERROR(topology);
   for (ProcessSpecification& process : topology->processes) {
     if (process.role == Role::kServer) process.tuning.emplace("allow_overcommit", "true");
@@ -89,7 +90,7 @@ Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
   auto text = is_new ? format_local_topology(options) : read_file(topology_path);
   RETURN_IF_ERROR(text);
   if (!is_new) {
-    auto added_text = load_topology(topology_path).and_then([&](const Topology& topology) {
+    auto added_text = load_local_topology(topology_path).and_then([&](const Topology& topology) {
       return format_added_servers(topology, options);
     });
     RETURN_IF_ERROR(added_text);

@@ -97,9 +97,11 @@ bool are_overlapping(const std::string& left, const std::string& right) {
 
 class TopologyReader {
  public:
-  explicit TopologyReader(ConfigTable root) : root_(std::move(root)) {}
+  TopologyReader(ConfigTable root, bool are_servers_independent)
+      : root_(std::move(root)), are_servers_independent_(are_servers_independent) {}
 
   Result<Topology> read_topology() {
+    root_.read("independent_servers", are_servers_independent_);
     read_defaults();
     for (ConfigTable& entry : root_.get_tables("controller")) read_controller(entry);
     for (ConfigTable& entry : root_.get_tables("server")) read_servers(entry);
@@ -123,6 +125,12 @@ class TopologyReader {
     }
     if (const size_t count = topology_.get_processes(Role::kServer).size(); count < 2) {
       root_.reject("server", fmt::format("found {} servers, but a volume needs 2", count));
+    } else if (physical_hosts_.size() < 2) {
+      root_.reject("server",
+                   fmt::format("all {} servers are on the host {}, but a volume needs 2 hosts: add "
+                               "a host, or begin the file of a test cluster with "
+                               "independent_servers = true",
+                               count, *physical_hosts_.begin()));
     }
     RETURN_IF_ERROR(root_.finish());
     return std::move(topology_);
@@ -220,6 +228,7 @@ class TopologyReader {
                    fmt::format("two processes on {} use '{}': include {{name}} or {{number}}",
                                process.host, process.data_directory));
     }
+    if (process.role == Role::kServer) assign_physical_host(process);
     check_spelling(entry, "host", process.host);
     check_spelling(entry, "zone", process.zone);
     check_spelling(entry, "rack", process.rack, /*scope=*/process.zone);
@@ -229,6 +238,12 @@ class TopologyReader {
       reserve_listen_address(entry, process, address);
     }
     topology_.processes.push_back(std::move(process));
+  }
+
+  void assign_physical_host(ProcessSpecification& server) {
+    const std::string literal = quote_toml(are_servers_independent_ ? server.name : server.host);
+    physical_hosts_.insert(
+        boost::to_lower_copy(server.tuning.try_emplace("physical_host", literal).first->second));
   }
 
   // "a" and "A" would be two failure domains, and so could hold both copies of a volume.
@@ -275,7 +290,9 @@ class TopologyReader {
   }
 
   ConfigTable root_;
+  bool are_servers_independent_;
   Topology topology_;
+  std::set<std::string> physical_hosts_;  // In TOML syntax.
   std::map<Role, ProcessSpecification> defaults_;
   std::map<std::string, HostState> hosts_;
   std::set<std::string> names_;
@@ -332,10 +349,10 @@ std::vector<const ProcessSpecification*> Topology::get_processes(Role role) cons
   return selected;
 }
 
-Result<Topology> load_topology(const std::filesystem::path& path) {
+Result<Topology> load_topology(const std::filesystem::path& path, bool are_servers_independent) {
   auto root = ConfigTable::load_file(path);
   RETURN_IF_ERROR(root);
-  return TopologyReader(std::move(*root)).read_topology();
+  return TopologyReader(std::move(*root), are_servers_independent).read_topology();
 }
 
 }  // namespace buddy

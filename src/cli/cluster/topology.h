@@ -63,6 +63,8 @@ struct Topology {
 };
 
 // Assigns the names and ports that the file omits. Appending an entry never changes earlier ones.
-Result<Topology> load_topology(const std::filesystem::path& path);
+// `are_servers_independent` is the default of the file's key independent_servers.
+Result<Topology> load_topology(const std::filesystem::path& path,
+                               bool are_servers_independent = false);
 
 }  // namespace buddy

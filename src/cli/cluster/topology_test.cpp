@@ -1,5 +1,7 @@
 #include "cli/cluster/topology.h"
 
+#include <cstring>
+
 #include "cli/cluster/local_topology.h"
 #include "config/config_fixture.h"
 
@@ -9,9 +11,9 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr const char* kBaseText = R"([defaults.server]
-data_directory = "/srv/disk{number}"
-loops = 2
+constexpr const char* kBaseText = R"(independent_servers = true
+defaults.server.data_directory = "/srv/disk{number}"
+defaults.server.loops = 2
 [[controller]]
 host = "a"
 zone = "a"
@@ -53,6 +55,26 @@ rack = "a1"
   EXPECT_THAT(describe_servers(topology),
               ElementsAre("a-1 a1 a:7100 /srv/disk1", "a-2 a1 a:7105 /srv/disk2",
                           "b-1 b1 b:7100 /srv/disk1", "a-3 a1 a:7110 /srv/disk3"));
+}
+
+TEST_F(TopologyTest, ServersShareTheirHostUnlessTheyAreDeclaredIndependent) {
+  const auto list_physical_hosts = [this](const std::string& text) {
+    const Topology topology = load_text(text).value();
+    std::string hosts;
+    for (const ProcessSpecification* server : topology.get_processes(Role::kServer))
+      hosts += server->tuning.at("physical_host");
+    std::erase_if(hosts, [](char character) { return character == '"' || character == '\''; });
+    return hosts;
+  };
+  EXPECT_EQ(list_physical_hosts(kBaseText), "a-1a-2");
+
+  const std::string one_host = std::strchr(kBaseText, '\n');
+  const std::string added = "[[server]]\nhost = 'b'\nzone = 'a'\nrack = 'a1'\n";
+  EXPECT_EQ(list_physical_hosts(one_host + added), "aab");
+  for (const std::string& text : {one_host, one_host + added + "physical_host = 'A'"})
+    EXPECT_THAT(get_error_message(load_text(text)), HasSubstr("but a volume needs 2 hosts"));
+  EXPECT_THAT(get_error_message(load_text(one_host + added + "physical_host = ''")),
+              HasSubstr("invalid physical_host ''"));
 }
 
 TEST_F(TopologyTest, RejectsConflictsAndInvalidDaemonKeys) {

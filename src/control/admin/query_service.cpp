@@ -310,6 +310,7 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
   summary.set_name(server.name);
   summary.set_zone(server.zone);
   summary.set_rack(server.rack);
+  summary.set_physical_host(server.physical_host);
   summary.set_mode(server.mode);
   summary.set_state(std::string(get_server_state(server)));
   summary.set_disk_count(static_cast<uint32_t>(server.disks.size()));
@@ -415,13 +416,14 @@ HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status
 }
 
 void QueryService::add_server_evidence(HealthEvidence& evidence) const {
-  // The second largest is the largest size that fits on two servers.
-  std::array<uint64_t, 2> largest_free_bytes{};
+  // By host_index, for its emptiest disk. The second largest is the most that fits on two hosts.
+  std::vector<uint64_t> largest_free_bytes(std::max<size_t>(state_.host_indexes.size(), 2));
   for (const auto& [name, server] : state_.servers) {
     const std::string_view state = get_server_state(server);
     if (state != "up" && state != "removed")
       evidence.troubled_servers.push_back(describe_server(server));
-    uint64_t free_bytes = 0;
+    if (state != "removed") evidence.physical_hosts.insert(server.physical_host);
+    uint64_t& free_bytes = largest_free_bytes[server.host_index];
     for (const DiskId id : server.disks) {
       const Disk& disk = *state_.disks.find(id);
       if (!monitor_.is_alive(disk) || server.mode != proto::MODE_ACTIVE) continue;
@@ -430,9 +432,8 @@ void QueryService::add_server_evidence(HealthEvidence& evidence) const {
       free_bytes = std::max(
           free_bytes, compute_reservable_bytes(state_.settings, disk, monitor_.get_status(disk)));
     }
-    largest_free_bytes[1] = std::max(largest_free_bytes[1], free_bytes);
-    std::ranges::sort(largest_free_bytes, std::greater());
   }
+  std::ranges::sort(largest_free_bytes, std::greater());
   evidence.largest_new_volume_bytes = largest_free_bytes[1];
 }
 
@@ -485,6 +486,10 @@ void QueryService::count_volumes() {
     evidence.smallest_volume_bytes = std::min(evidence.smallest_volume_bytes, volume.size_bytes);
     const ServerRecord& primary = *state_.disks.find(volume.primary)->server;
     const ServerRecord& buddy = *state_.disks.find(volume.buddy)->server;
+    if (state_.has_members_on_one_host(volume) && evidence.same_host_volume_count++ == 0) {
+      evidence.same_host_example = fmt::format("{} on {} and {} of {}", volume.name, primary.name,
+                                               buddy.name, primary.physical_host);
+    }
     if (primary.zone_index == buddy.zone_index && evidence.same_zone_volume_count++ == 0) {
       evidence.same_zone_example =
           fmt::format("{} on {} and {}", volume.name, primary.name, buddy.name);

@@ -139,6 +139,12 @@ void assess_volumes(const HealthEvidence& evidence, proto::ClusterStatus& status
   add_group(unavailable, kCritical, "volumes_unavailable", "not serving");
   add_group(degraded, kWarning, "volumes_degraded", "serving but degraded");
   add_group(moving, kWarning, "volumes_moving", "being moved");
+  if (evidence.same_host_volume_count > 0) {
+    add_finding(status, kWarning, "volumes_on_one_host",
+                fmt::format("volumes with both members on one host: {}, such as {}; one copy moves "
+                            "when another host has an active server with space",
+                            evidence.same_host_volume_count, evidence.same_host_example));
+  }
   if (evidence.same_zone_volume_count > 0 && status.fleet().groups_size() > 1) {
     std::string message = fmt::format("volumes with both members in one zone: {}, such as {}",
                                       evidence.same_zone_volume_count, evidence.same_zone_example);
@@ -159,13 +165,20 @@ void assess_space(const HealthEvidence& evidence, proto::ClusterStatus& status) 
         status, kWarning, "too_few_servers",
         fmt::format("a volume needs 2 servers, but {} have registered", fleet.server_count()));
   }
+  if (evidence.physical_hosts.size() == 1) {
+    return add_finding(
+        status, kWarning, "too_few_servers",
+        fmt::format("a volume needs servers on 2 hosts, but all {} are on {}: add a host, or set "
+                    "independent_servers in the topology file of a test cluster",
+                    fleet.server_count(), *evidence.physical_hosts.begin()));
+  }
   const uint64_t size_bytes = evidence.largest_new_volume_bytes;
   const bool is_mostly_reserved = fleet.free_bytes() < evidence.usable_capacity_bytes / 2;
   if (fleet.up_server_count() >= 2 &&
       (size_bytes < evidence.largest_disk_bytes / 100 * kLowSpacePercent ||
        (is_mostly_reserved && size_bytes < evidence.smallest_volume_bytes))) {
     add_finding(status, kWarning, "space_low",
-                fmt::format("no two servers have space for a new volume above {}: add servers",
+                fmt::format("no two hosts have space for a new volume above {}: add servers",
                             format_size(size_bytes)));
   }
 }

@@ -29,6 +29,10 @@ struct HealthEvidence {
   std::set<std::string> awaited_servers;
   uint64_t same_zone_volume_count = 0;
   std::string same_zone_example;  // "NAME on SERVER and SERVER"
+  uint64_t same_host_volume_count = 0;
+  std::string same_host_example;  // "NAME on SERVER and SERVER of HOST"
+  // Of the servers that are not removed.
+  std::set<std::string> physical_hosts;
   uint64_t smallest_volume_bytes = 0;
   // Of the disks that can take new copies.
   uint64_t usable_capacity_bytes = 0;

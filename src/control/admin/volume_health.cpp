@@ -106,8 +106,8 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   if (lacks_candidate) {
     if (has_diverged_spare(state, disks, volume)) return kDivergedSpareHealth;
     return make_unavailable(
-        "no other server is reachable with a working disk and space for a new buddy",
-        "another reachable server with a working disk and free space");
+        "no other host has a reachable server with a working disk and space for a new buddy",
+        "a reachable server on another host, with a working disk and free space");
   }
   if (waiting_member != nullptr) {
     return {proto::VOLUME_UNAVAILABLE, "a member that was vouched for has no new partner yet",

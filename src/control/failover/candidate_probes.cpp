@@ -47,7 +47,7 @@ bool CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
   std::vector<bool> is_server_probed(state.servers.size());
   int probed_count = 0;
   for (const Disk* disk : state.disks_by_index) {
-    if (disk->server == member.server || !is_heard(context_, disk)) continue;
+    if (!are_independent(*disk, member) || !is_heard(context_, disk)) continue;
     if (is_large) {
       const bool is_near = disk->server->rack_index == member.server->rack_index;
       if (!(probes_fleet || is_near) || is_server_probed[disk->server->index] ||

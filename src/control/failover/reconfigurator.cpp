@@ -376,7 +376,8 @@ void Reconfigurator::send_refusal(const Disk& recipient, uint64_t volume, uint64
 bool Reconfigurator::send_directive(const Volume& volume, const Disk& proposer,
                                     const Disk& candidate) {
   if (!volume.is_member(proposer.id) || !sessions_.has_session(proposer) || candidate.is_lost ||
-      candidate.server == proposer.server) {
+      !(are_independent(candidate, proposer) ||
+        candidate.id == volume.get_other_member(proposer.id))) {
     return false;
   }
   // A reconfiguration that restores service or redundancy is not optional.

@@ -233,7 +233,7 @@ const Disk* ReplacementFinder::find_retained_copy(Requirement requirement) const
     // Even an impaired complete copy restores service sooner than a fill.
     const bool restores_service =
         !is_member_complete_ && candidate.is_complete && candidate.health <= Health::kDegraded;
-    if (disk.server == member_.server || !(is_usable || restores_service)) continue;
+    if (!are_independent(disk, member_) || !(is_usable || restores_service)) continue;
     const uint64_t useful_count = count_useful_sequences(copy);
     const std::tuple score(candidate.is_complete, is_usable, -int64_t{candidate.failure_rank},
                            useful_count);
@@ -258,7 +258,7 @@ const Disk* ReplacementFinder::find_last_resort(bool scans_fleet) const {
   const Disk* best = nullptr;
   std::tuple<bool, uint32_t, Health, bool> best_rank;
   const auto consider = [&](const Disk& disk, bool is_retained) {
-    if (disk.server == member_.server || volume_.is_member(disk.id)) return;
+    if (!are_independent(disk, member_) || volume_.is_member(disk.id)) return;
     const Candidate candidate = rate_disk(disk);
     // Placement has rejected every other empty disk for its lack of space.
     const bool is_untried = is_retained || !placement_.is_usable(disk) || is_reported_faulty(disk);

@@ -40,7 +40,7 @@ void link_rings(const Ring& smaller, const Ring& larger, size_t link_count, Part
     for (size_t offset = 0; offset < link_count; ++offset) {
       const Disk& disk = *smaller[index];
       const Disk& partner = *larger[(first + offset) % larger.size()];
-      if (disk.server == partner.server) continue;
+      if (!are_independent(disk, partner)) continue;
       graph[disk.index].push_back(partner.id);
       graph[partner.index].push_back(disk.id);
     }

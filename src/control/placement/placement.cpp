@@ -191,7 +191,7 @@ const Disk* Placement::choose_reserved_partner(
     const std::function<uint64_t(const Disk&)>& get_bias_bytes,
     std::span<const DiskId> excluded_disks) {
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
-    if (disk.server == member.server || std::ranges::count(excluded_disks, disk.id) > 0)
+    if (!are_independent(disk, member) || std::ranges::count(excluded_disks, disk.id) > 0)
       return std::nullopt;
     if (volume != nullptr && !can_take_full_copy(*volume, disk)) return std::nullopt;
     const std::optional<double> load = get_load_after_reserving(disk, size_bytes, volume);
@@ -293,7 +293,8 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
   };
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     const ServerRecord& server = *disk.server;
-    if (&server == proposer.server || volume.find_copy(disk.id) != nullptr) return std::nullopt;
+    if (!are_independent(disk, proposer) || volume.find_copy(disk.id) != nullptr)
+      return std::nullopt;
     const uint64_t limit_bytes = get_percentage(disk.capacity_bytes, 100 - floor_percent);
     const bool has_space =
         context_.monitor.get_status(disk).used_bytes <

@@ -2,7 +2,7 @@
 
 // Chooses disks for new volumes, empty buddies and full copies, and accounts for their space.
 //
-// Two members are never on one server. Beyond that, the preferences in order are: different zones,
+// Two members are never on one host. Beyond that, the preferences in order are: different zones,
 // a warm link, different racks, balance. A preference that cannot be met never blocks a choice.
 
 #include <functional>

@@ -81,7 +81,7 @@ TEST(PlacementTest, WorksWithTwoServersInOneZone) {
   cluster.world.run_for(10ms);
   EXPECT_EQ(cluster.request_grant(primary).epoch(), 0U);
   EXPECT_EQ(cluster.call("show_volume <name: 'v0'>").volume().reason(),
-            "no other server is reachable with a working disk and space for a new buddy");
+            "no other host has a reachable server with a working disk and space for a new buddy");
   const DiskId added = cluster.add_server("zone-0").get_disk();
   cluster.world.run_for(100ms);
   EXPECT_EQ(DiskId{cluster.request_grant(primary).candidate()}, added);

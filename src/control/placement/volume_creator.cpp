@@ -169,7 +169,7 @@ Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
     }
     return make_error(ErrorCode::kNoSpace,
                       "no space for volume '{}': no two active servers have {} free above "
-                      "their floor and reserve",
+                      "their floor and reserve and are on different hosts",
                       specification.name(), format_size(specification.size_bytes()));
   }
   return {};

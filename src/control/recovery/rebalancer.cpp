@@ -109,8 +109,8 @@ bool Rebalancer::is_movable(const Volume& volume) const {
     return volume.is_complete(disk) && disks_.get_availability(disk).accepts_copies;
   };
   return volume.has_started() && volume.copies.size() == 2 && is_stable(volume.primary) &&
-         is_stable(volume.buddy) && !moves_.contains(volume.id) &&
-         !postponement_end_times_.contains(volume.id);
+         is_stable(volume.buddy) && !context_.get_state().has_members_on_one_host(volume) &&
+         !moves_.contains(volume.id) && !postponement_end_times_.contains(volume.id);
 }
 
 bool Rebalancer::can_receive(DiskId disk) const {
@@ -227,7 +227,7 @@ void Rebalancer::move_volume_to(const Disk& target) {
   DiskId best_outgoing_disk{};
   for (const DiskId partner_id : context_.get_partners(target.id)) {
     const Disk& partner = *state.disks.find(partner_id);
-    if (partner.server == target.server) continue;
+    if (!are_independent(partner, target)) continue;
     for (const VolumeId volume_id : partner.volumes) {
       const Volume& volume = *state.volumes.find(volume_id);
       if (!volume.is_member(partner_id) || volume.get_reserved_bytes() > reservable_bytes) continue;
@@ -253,13 +253,13 @@ void Rebalancer::move_volume_to(const Disk& target) {
 
 bool Rebalancer::keeps_separation(const Volume& volume, const Disk& outgoing_disk,
                                   const Disk& target) const {
-  const ServerRecord& partner =
-      *context_.get_state().disks.find(volume.get_other_member(outgoing_disk.id))->server;
+  const Disk& partner = *context_.get_state().disks.find(volume.get_other_member(outgoing_disk.id));
   const auto get_separation = [&](const Disk& disk) {
-    return std::pair(disk.server->zone_index != partner.zone_index,
-                     disk.server->rack_index != partner.rack_index);
+    return std::pair(disk.server->zone_index != partner.server->zone_index,
+                     disk.server->rack_index != partner.server->rack_index);
   };
-  return target.server != &partner && get_separation(target) >= get_separation(outgoing_disk);
+  return are_independent(target, partner) &&
+         get_separation(target) >= get_separation(outgoing_disk);
 }
 
 // One copy moves at a time, so that no more of them move than the rebuild needs.
@@ -284,9 +284,9 @@ void Rebalancer::make_rebuild_space(MonotonicTime now) {
 const Disk* Rebalancer::choose_disk_to_clear(const Volume& volume) const {
   const ClusterState& state = context_.get_state();
   const uint64_t needed_bytes = volume.get_reserved_bytes();
-  const auto is_survivor_server = [&](const Disk& disk) {
+  const auto is_survivor_host = [&](const Disk& disk) {
     return std::ranges::any_of(std::array{volume.primary, volume.buddy}, [&](DiskId member) {
-      return volume.is_complete(member) && state.is_same_server(member, disk.id);
+      return volume.is_complete(member) && !state.are_independent(member, disk.id);
     });
   };
   const Disk* best = nullptr;
@@ -297,7 +297,7 @@ const Disk* Rebalancer::choose_disk_to_clear(const Volume& volume) const {
     const uint64_t free_bytes = context_.get_reservable_bytes(disk->id, &volume);
     total_bytes += free_bytes;
     const uint64_t margin_bytes = compute_margin_bytes(state.settings, *disk, /*is_repair=*/true);
-    if (is_survivor_server(*disk) || disk->is_unverified(volume) ||
+    if (is_survivor_host(*disk) || disk->is_unverified(volume) ||
         disk->capacity_bytes < needed_bytes + margin_bytes ||
         (best != nullptr && free_bytes <= best_bytes)) {
       continue;

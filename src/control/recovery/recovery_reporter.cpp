@@ -100,8 +100,10 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
     case WaitReason::kAbsentCopy:
       return describe_absence(plan.target);
     case WaitReason::kNoSpace:
-      return fmt::format("a server with {} of space above its free-space floor",
-                         format_size(volume.get_reserved_bytes()));
+      return fmt::format(
+          "a server with {} of space above its free-space floor, on another host than the "
+          "remaining copy",
+          format_size(volume.get_reserved_bytes()));
     case WaitReason::kParent:
       return "a complete copy of its parent";
     case WaitReason::kFlapping:

@@ -39,7 +39,8 @@ class ScriptedRecoveryContext : public RecoveryContext {
                              .disks = {id},
                              .index = index,
                              .zone_index = zone,
-                             .rack_index = index};
+                             .rack_index = index,
+                             .host_index = index};
       state.disks[id] = {
           .id = id, .index = index, .server = &state.servers[name], .capacity_bytes = 100 * kTiB};
       state.disks_by_index.push_back(&state.disks[id]);

@@ -53,13 +53,18 @@ class VolumePlanner {
 
   bool has_too_many_copies() const { return volume_.copies.size() > 2 + kMaxRetainedCopies; }
 
-  bool is_leaving(DiskId disk) const {
-    return get_disk(disk).is_draining || (hints_.move && hints_.move->from == disk);
+  // Whether the copy must move even if rebalancing is disabled.
+  bool is_draining(DiskId disk) const {
+    return get_disk(disk).is_draining ||
+           (disk == volume_.buddy && context_.get_state().has_members_on_one_host(volume_));
   }
 
-  // Two event loops of one server cannot form a pair.
+  bool is_leaving(DiskId disk) const {
+    return is_draining(disk) || (hints_.move && hints_.move->from == disk);
+  }
+
   bool can_pair(DiskId member, DiskId partner) const {
-    return !context_.get_state().is_same_server(member, partner);
+    return context_.get_state().are_independent(member, partner);
   }
 
   // A reachable member that can pair with `target`, or 0. After failures, the members alternate.
@@ -261,7 +266,7 @@ class VolumePlanner {
       }
     } else if (hints_.failure_count >= kMaxCrossZoneFailureCount && !volume_.is_member(target) &&
                !has_base_data(*volume_.find_copy(target)) && is_same_zone(survivor, buddy) &&
-               can_take_full_copy(buddy)) {
+               can_pair(survivor, buddy) && can_take_full_copy(buddy)) {
       target = buddy;
     }
     return plan_completion(survivor, target, get_repair_priority(target));
@@ -280,8 +285,8 @@ class VolumePlanner {
   DiskId choose_target_in_other_zone(DiskId survivor) const {
     if (context_.get_state().zone_names.size() == 1) return {};
     const auto is_suitable = [&](DiskId disk) {
-      return disk != DiskId{} && !is_same_zone(survivor, disk) && can_take_full_copy(disk) &&
-             !lacks_spare_space(disk) && !is_excluded(disk) &&
+      return disk != DiskId{} && !is_same_zone(survivor, disk) && can_pair(survivor, disk) &&
+             can_take_full_copy(disk) && !lacks_spare_space(disk) && !is_excluded(disk) &&
              !context_.get_state().disks.find(disk)->is_unverified(volume_);
     };
     for (const Copy& copy : volume_.copies) {
@@ -294,7 +299,8 @@ class VolumePlanner {
   // The buddy, unless it cannot take a full copy, or shares the survivor's zone without need.
   DiskId choose_rebuild_target(DiskId survivor) const {
     const DiskId buddy = volume_.get_other_member(survivor);
-    if (!can_take_full_copy(buddy)) return choose_new_target(survivor);
+    if (!can_take_full_copy(buddy) || !can_pair(survivor, buddy))
+      return choose_new_target(survivor);
     if (!is_same_zone(survivor, buddy)) return buddy;
     const DiskId target = choose_target_in_other_zone(survivor);
     return target != DiskId{} ? target : buddy;
@@ -359,7 +365,7 @@ class VolumePlanner {
   VolumePlan plan_during_wait(DiskId survivor, DiskId awaited) const {
     const DiskId buddy = volume_.get_other_member(survivor);
     if (!get_disk(buddy).is_writable) return make_wait(WaitReason::kAbsentCopy, awaited);
-    if (get_disk(buddy).is_draining) {
+    if (is_draining(buddy)) {
       const DiskId replacement = choose_new_target(survivor);
       if (replacement != DiskId{}) {
         return plan_step(PlanStep::kReconfigure, survivor, replacement, FillPriority::kDrain);
@@ -400,12 +406,12 @@ class VolumePlanner {
   // pair to raise start_sequence, pre-copies again, and swaps. A replay then closes the last gap.
   VolumePlan plan_move(DiskId survivor) const {
     const DiskId outgoing_disk = volume_.get_other_member(survivor);
-    if (!is_leaving(outgoing_disk)) return {};
-    const bool is_drain = get_disk(outgoing_disk).is_draining;
+    const bool is_drain = is_draining(outgoing_disk) || !can_pair(survivor, outgoing_disk);
+    if (!is_drain && !is_leaving(outgoing_disk)) return {};
     const FillPriority priority = is_drain ? FillPriority::kDrain : FillPriority::kRebalance;
     const DiskId target = is_drain ? choose_drain_target(survivor) : hints_.move->to;
     if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
-    // A failover has replaced the member that was to stay with a disk of the target's server.
+    // A failover has replaced the member that was to stay with a disk of the target's host.
     if (!can_pair(survivor, target)) return {};
     // The client may not reach the survivor, so each further swap of the roles would be reverted.
     if (!is_drain && is_demoted(survivor)) return {};

@@ -104,6 +104,8 @@ struct ServerRecord {
   std::string name;
   std::string zone;
   std::string rack;
+  // The machine, in lower case. Its servers fail together. See are_independent.
+  std::string physical_host;
   proto::ServerMode mode = proto::MODE_ACTIVE;
   // In MODE_REMOVED: the server was absent at its removal, so a new disk may take over the name.
   bool is_replaceable = false;
@@ -116,6 +118,7 @@ struct ServerRecord {
   uint32_t index = 0;
   uint32_t zone_index = 0;
   uint32_t rack_index = 0;
+  uint32_t host_index = 0;
 };
 
 // One event loop of a server. Entries are never erased, so that a lost disk is recognized.
@@ -203,6 +206,12 @@ struct Disk {
   }
 };
 
+// Whether copies on these disks count as two. Every choice of a member requires it, so a pair lacks
+// it only if its hosts were unknown or have changed, and the planner then moves one copy.
+inline bool are_independent(const Disk& first, const Disk& second) {
+  return first.server->host_index != second.server->host_index;
+}
+
 struct TermRecord {
   // Random, to tell apart forked histories that reuse a term.
   uint64_t nonce = 0;
@@ -252,6 +261,8 @@ struct ClusterState {
   // By zone_index and rack_index. A rack's name is "zone/rack".
   std::vector<std::string> zone_names;
   std::vector<std::string> rack_names;
+  // Each ServerRecord::physical_host that has ever been recorded, with its host_index.
+  std::map<std::string, uint32_t> host_indexes;
 
   // By source and target: upper bounds on the rate leases of this and every earlier leader.
   std::map<std::pair<DiskId, DiskId>, proto::RateCeilingEntry> rate_ceilings;
@@ -263,8 +274,14 @@ struct ClusterState {
   // The highest ticket_number that has left recent_requests.
   uint64_t expired_ticket_number = 0;
 
-  bool is_same_server(DiskId first, DiskId second) const {
-    return disks.find(first)->server == disks.find(second)->server;
+  bool are_independent(DiskId first, DiskId second) const {
+    return buddy::are_independent(*disks.find(first), *disks.find(second));
+  }
+
+  // A lost member has no copy, and a placeholder has the server of the other member.
+  bool has_members_on_one_host(const Volume& volume) const {
+    return !are_independent(volume.primary, volume.buddy) &&
+           volume.find_copy(volume.primary) != nullptr && volume.find_copy(volume.buddy) != nullptr;
   }
 
   // Those with a watermark limit for `volume`.
@@ -284,15 +301,14 @@ struct ClusterState {
            std::ranges::count(damage->exhausted_sources(), to_integer(source)) == 0;
   }
 
-  // The sequences that two servers cover with copies that `is_counted` accepts. The event loops of
-  // one server share a device, so they count as one.
+  // The sequences that two independent copies cover, among those that `is_counted` accepts.
   template <typename Predicate>
   SequenceRanges get_redundant_coverage(const Volume& volume, Predicate is_counted) const {
     SequenceRanges covered_twice;
     for (const Copy& first : volume.copies) {
       for (const Copy& second : volume.copies) {
         if (first.disk < second.disk && is_counted(first) && is_counted(second) &&
-            !is_same_server(first.disk, second.disk)) {
+            are_independent(first.disk, second.disk)) {
           covered_twice.add(first.coverage.intersect(second.coverage));
         }
       }

@@ -62,6 +62,8 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   description.set_fill_address(disk.fill_address);
   description.set_mount_point(disk.mount_point);
   description.set_capacity_bytes(disk.capacity_bytes);
+  if (get_physical_host(description) != disk.server->physical_host)
+    description.set_physical_host(disk.server->physical_host);
   return entry;
 }
 

@@ -2,12 +2,15 @@
 
 #include <utility>
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "common/seeded_bug.h"
 #include "control/state/damage_entries.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
+#include "runtime/socket_address.h"
 
 namespace buddy {
 namespace {
@@ -66,6 +69,14 @@ auto make_disk_index_error(uint64_t volume) {
 }
 
 }  // namespace
+
+std::string get_physical_host(const proto::ServerDescription& description) {
+  if (is_bug_seeded("servers_of_one_host_are_independent")) return description.name();
+  if (!description.physical_host().empty())
+    return boost::to_lower_copy(description.physical_host());
+  const Result<HostAndPort> address = parse_host_and_port(description.address());
+  return boost::to_lower_copy(address ? address->host : description.address());
+}
 
 proto::LogPosition get_log_position(const ClusterState& state) {
   proto::LogPosition position;
@@ -436,6 +447,10 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   server.rack = description.rack();
   server.zone_index = intern_name(state_.zone_names, server.zone);
   server.rack_index = intern_name(state_.rack_names, server.zone + "/" + server.rack);
+  server.physical_host = get_physical_host(description);
+  server.host_index =
+      state_.host_indexes.try_emplace(server.physical_host, state_.host_indexes.size())
+          .first->second;
 
   Disk& disk = state_.disks[DiskId{entry.disk()}];
   if (disk.server == nullptr) {

@@ -14,6 +14,8 @@ namespace buddy {
 
 inline constexpr uint32_t kLogFormatVersion = 1;
 
+// See ServerRecord::physical_host.
+std::string get_physical_host(const proto::ServerDescription& description);
 // The position of the last applied record.
 proto::LogPosition get_log_position(const ClusterState& state);
 // Whether `position` is part of the history that led to `state`.

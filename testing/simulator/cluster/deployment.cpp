@@ -133,14 +133,17 @@ std::vector<SimulatedProcess*> Deployment::list_processes() {
 SimulatedServer& Deployment::add_server() {
   const size_t index = servers_.size();
   SimulatedServer& server = servers_.emplace_back(
-      world_, ServerOptions{.name = fmt::format("server-{}", index),
-                            .loop_count = options_.loop_count,
-                            .zone = fmt::format("zone-{}", index % options_.zone_count),
-                            .rack = fmt::format("rack-{}", index / options_.zone_count % 2),
-                            .controller_addresses = controller_addresses_,
-                            .credential = kClusterCredential,
-                            .capacity_bytes = options_.capacity_bytes,
-                            .cache_bytes = options_.cache_bytes});
+      world_,
+      ServerOptions{.name = fmt::format("server-{}", index),
+                    .loop_count = options_.loop_count,
+                    .zone = fmt::format("zone-{}", index % options_.zone_count),
+                    .rack = fmt::format("rack-{}", index / options_.zone_count % 2),
+                    .physical_host = fmt::format(
+                        "host-{}", options_.host_count == 0 ? index : index % options_.host_count),
+                    .controller_addresses = controller_addresses_,
+                    .credential = kClusterCredential,
+                    .capacity_bytes = options_.capacity_bytes,
+                    .cache_bytes = options_.cache_bytes});
   server.start();
   return server;
 }

@@ -35,6 +35,8 @@ struct ClusterOptions {
   uint32_t gateway_count = 0;
   bool is_gateway_forced = false;
   bool has_guest_proxy = true;  // See GuestOptions::has_proxy.
+  // Unless 0, server n has the physical_host n % host_count. It still fails by itself.
+  uint32_t host_count = 0;
   // Prints every fault, log record and message on standard output.
   bool is_verbose = false;
 };

@@ -63,6 +63,11 @@ class SimulatedServer final : public SimulatedProcess {
   // The name under which it registers. A duplicate shares it with its original.
   const std::string& get_server_name() const { return loop_options_.front().name; }
   bool is_duplicate() const { return get_server_name() != get_name(); }
+  const std::string& get_physical_host() const { return loop_options_.front().physical_host; }
+  // Applies from the next start.
+  void set_physical_host(const std::string& host) {
+    for (ServerOptions& options : loop_options_) options.physical_host = host;
+  }
   static bool is_fill_port(const std::string& port);
   const std::vector<ServerOptions>& get_loop_options() const { return loop_options_; }
 

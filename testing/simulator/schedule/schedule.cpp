@@ -47,19 +47,23 @@ ClusterOptions generate_options(uint64_t seed) {
   Random random(~seed);
   // Above 32 disks, a server keeps links only to its partners.
   const bool is_large = random.generate_bool(0.03);
-  return {.server_count = is_large ? 18U : select_value(random, {3U, 4U, 4U, 5U, 6U}),
-          .zone_count = select_value(random, {1U, 2U, 3U, 3U, 3U}),
-          .loop_count = is_large ? 2U : select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
-          .client_count = 2,
-          .seed = seed,
-          // A small store has small segments, and so checkpoints and cleans often.
-          .capacity_bytes = select_value(random, {32 * kMiB, 32 * kMiB, 128 * kMiB, 4 * kTiB}),
-          .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
-          .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
-          .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
-          .settings = generate_settings(random),
-          .gateway_count = select_value(random, {0U, 0U, 2U}),
-          .is_gateway_forced = random.generate_bool(0.5)};
+  ClusterOptions options{
+      .server_count = is_large ? 18U : select_value(random, {3U, 4U, 4U, 5U, 6U}),
+      .zone_count = select_value(random, {1U, 2U, 3U, 3U, 3U}),
+      .loop_count = is_large ? 2U : select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
+      .client_count = 2,
+      .seed = seed,
+      // A small store has small segments, and so checkpoints and cleans often.
+      .capacity_bytes = select_value(random, {32 * kMiB, 32 * kMiB, 128 * kMiB, 4 * kTiB}),
+      .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
+      .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
+      .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
+      .settings = generate_settings(random),
+      .gateway_count = select_value(random, {0U, 0U, 2U}),
+      .is_gateway_forced = random.generate_bool(0.5)};
+  // With three zones, each zone is one host. Otherwise the zones are no guide to the hosts.
+  if (options.server_count > 4 && random.generate_bool(0.5)) options.host_count = 3;
+  return options;
 }
 
 void randomize_environment(SimulatedCluster& cluster) {
