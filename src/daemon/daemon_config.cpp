@@ -10,6 +10,7 @@
 #include "admin/cluster_settings.h"
 #include "common/log.h"
 #include "common/quantities.h"
+#include "rpc/validation.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
 
@@ -168,6 +169,10 @@ Result<Config> load_config(const std::filesystem::path& path, const std::string&
 
 void read_tuning(ConfigTable& table, ServerConfig& config) {
   read_log_level(table, config.log_level);
+  table.read_scalar("physical_host", [&](const std::string& text) {
+    config.physical_host = text;
+    return validate_physical_host(text);
+  });
   table.read_count("loops", config.loop_count, 1, kMaxLoopCount);
   table.read_size("capacity", config.capacity_bytes);
   table.read("allow_overcommit", config.is_overcommit_allowed);
@@ -240,7 +245,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     config.listen_host = read_listen_host(table, config.address);
     table.read_address("metrics_address", config.metrics_address);
     table.read_path("data_directory", config.data_directory);
-    config.cluster = read_client_config(root, AccessLevel::kCluster);
+    config.cluster = read_client_config(root, Right::kActAsServer);
   };
   return load_config<ServerConfig>(path, "server", read_keys);
 }
@@ -261,7 +266,7 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
     table.read_addresses("etcd_endpoints", config.etcd.endpoints);
     config.etcd.tls = read_tls_files(table);
 
-    const ClientConfig cluster = read_client_config(root, AccessLevel::kCluster);
+    const ClientConfig cluster = read_client_config(root, Right::kActAsController);
     const auto& addresses = cluster.controller_addresses;
     options.credential = cluster.credential;
     options.controller_addresses = addresses;
@@ -285,7 +290,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
                                            : std::filesystem::absolute(path).parent_path();
     }
     table.read_address("metrics_address", config.metrics_address);
-    const ClientConfig cluster = read_client_config(root, AccessLevel::kClient);
+    const ClientConfig cluster = read_client_config(root, std::nullopt);
     config.options.client.controller_addresses = cluster.controller_addresses;
     config.options.client.credential = cluster.credential;
     config.options.client.zone = cluster.zone;
@@ -300,7 +305,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
 Result<EtcdConfig> load_etcd_config(const std::filesystem::path& path) {
   const auto read_keys = [](ConfigTable& root, ConfigTable& table, EtcdConfig& config) {
     // The launcher does not use this table, which lets other commands take the file as --config.
-    if (root.contains("cluster")) read_client_config(root, AccessLevel::kCluster);
+    if (root.contains("cluster")) read_client_config(root, Right::kActAsController);
     EtcdMemberOptions& options = config.options;
     table.require({"name", "data_directory", "member"});
     table.read_name("name", options.name);
@@ -345,6 +350,7 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                      .loop_count = config.loop_count,
                      .zone = config.zone,
                      .rack = config.rack,
+                     .physical_host = config.physical_host,
                      .address = join_address(address.host, port),
                      .listen_address = join_address(config.listen_host, port),
                      .fill_address = join_address(address.host, port + 1),
