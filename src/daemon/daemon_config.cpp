@@ -3,8 +3,10 @@
 #include <sys/stat.h>
 
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "admin/cluster_settings.h"
@@ -165,6 +167,22 @@ Result<Config> load_config(const std::filesystem::path& path, const std::string&
   return config;
 }
 
+constexpr std::array<std::pair<const char*, std::string_view>, 3> kRemovedGatewayKeys{{
+    {"force_attach", "use `buddy volume attach --replace NAME`"},
+    {"shared_exports", "use `buddy volume attach --shared` for each writer"},
+    {"multi_connection", "list the programs that connect directly in direct_clients"},
+}};
+
+// A gateway with only Unix sockets may run as a user who can write nowhere but beside them.
+std::filesystem::path get_default_state_directory(const std::filesystem::path& config_path,
+                                                  const GatewayOptions& options) {
+  if (const char* unit_directory = secure_getenv("STATE_DIRECTORY")) return unit_directory;
+  std::filesystem::path directory = absolute(config_path).parent_path();
+  if (access(directory.c_str(), W_OK) == 0 || options.listen_addresses.empty()) return directory;
+  const auto socket_path = get_unix_path(options.listen_addresses.front());
+  return socket_path ? std::filesystem::path(*socket_path).parent_path() : directory;
+}
+
 }  // namespace
 
 void read_tuning(ConfigTable& table, ServerConfig& config) {
@@ -200,13 +218,11 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   if (options.client.io_timeout == 0s) table.reject("io_timeout", "must be above 0");
   table.read("socket_group_access", config.is_group_access_enabled);
   table.read_path("state_directory", options.state_directory);
-  table.read("shared_exports", options.shared_exports);
-  table.read("force_attach", options.is_attach_forced);
-  read_choice(table, "multi_connection", options.multi_connection_policy,
-              {{"local", MultiConnectionPolicy::kLocal},
-               {"direct", MultiConnectionPolicy::kDirect},
-               {"always", MultiConnectionPolicy::kAlways},
-               {"never", MultiConnectionPolicy::kNever}});
+  table.read("direct_clients", options.direct_clients);
+  for (const auto& [key, replacement] : kRemovedGatewayKeys) {
+    table.ignore({key});
+    if (table.contains(key)) table.reject(key, fmt::format("has been removed: {}", replacement));
+  }
   auto connection_count = static_cast<uint32_t>(options.max_connection_count);
   table.read_count("max_connections", connection_count, 1, 1'000'000);
   options.max_connection_count = connection_count;
@@ -284,10 +300,7 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
 Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   const auto read_keys = [&path](ConfigTable& root, ConfigTable& table, GatewayConfig& config) {
     if (config.options.state_directory.empty()) {
-      const char* unit_directory = secure_getenv("STATE_DIRECTORY");  // From systemd.
-      config.options.state_directory = unit_directory != nullptr
-                                           ? unit_directory
-                                           : std::filesystem::absolute(path).parent_path();
+      config.options.state_directory = get_default_state_directory(path, config.options);
     }
     table.read_address("metrics_address", config.metrics_address);
     const ClientConfig cluster = read_client_config(root, std::nullopt);
@@ -298,6 +311,8 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
     table.read_name("name", name);
     config.options.client.gateway_name = name.empty() ? get_machine_name() : name;
     config.options.client.gateway_address = select_gateway_address(config.options.listen_addresses);
+    // The markers must outlast a change of the machine's name.
+    if (!name.empty()) config.options.state_name = name;
   };
   return load_config<GatewayConfig>(path, "gateway", read_keys);
 }

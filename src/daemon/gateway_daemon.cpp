@@ -2,8 +2,6 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include <algorithm>
-
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "daemon/gateway_loops.h"
@@ -25,7 +23,7 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
     if (path.empty()) continue;
     const bool is_new = !exists(absolute(path).parent_path());
     RETURN_IF_ERROR(create_private_directory(path.parent_path()));
-    // The group may reach the socket, but not list the session files.
+    // The group may reach the socket, but not list the directory.
     if (is_new && is_group_access_enabled && chmod(path.parent_path().c_str(), 0710) != 0) {
       return make_file_error("change the mode of", path.parent_path());
     }
@@ -42,18 +40,12 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
 
 Result<> run_gateway(const GatewayConfig& config) {
   GatewayOptions options = config.options;
-  options.get_process_state_by_id = get_process_state_by_id;
-  options.get_process_state = get_process_state;
   options.client.description =
       fmt::format("gateway {}, {}", options.client.gateway_name, describe_own_process());
   auto socket_directories =
       prepare_socket_paths(options.listen_addresses, config.is_group_access_enabled);
   RETURN_IF_ERROR(socket_directories);
-  if (!std::ranges::all_of(options.listen_addresses, [](const std::string& address) {
-        return get_unix_path(address).has_value();
-      })) {
-    RETURN_IF_ERROR(create_private_directory(options.state_directory));
-  }
+  RETURN_IF_ERROR(create_private_directory(options.state_directory));
   auto loop = create_daemon_loop(config);
   RETURN_IF_ERROR(loop);
   GatewayLoops gateway(**loop, options);

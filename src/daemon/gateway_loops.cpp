@@ -6,7 +6,6 @@
 #include "client/volume_throttle.h"
 #include "common/checksum.h"
 #include "common/log.h"
-#include "frontend/exports/session_table.h"
 
 namespace buddy {
 namespace {
@@ -45,12 +44,9 @@ GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
 Result<> GatewayLoops::start() {
   RETURN_IF_ERROR(start_on(main_loop_, 0));
   GatewayOptions options = options_;
-  const auto has_session_file = [&](const std::string& address) {
-    std::error_code error;
-    return std::filesystem::exists(get_session_file_path(options, address), error);
-  };
   for (options.loop_index = 1; options.loop_index < kLoopCount; ++options.loop_index) {
-    if (std::ranges::any_of(options.listen_addresses, has_session_file)) {
+    std::error_code error;
+    if (std::filesystem::exists(get_state_file_path(options, "markers"), error)) {
       ensure_started(options.loop_index);
     }
   }

@@ -9,7 +9,7 @@
 namespace buddy {
 
 // Runs a gateway's loop 0 on the main thread, and starts each other loop for its first connection,
-// or at once if it has a session file, whose clients may count as attached.
+// or at once if it has a marker file, whose processes may have exited.
 // Except for those of LoopGroup, the methods are for the main thread. See journal/gateway-loops.md.
 class GatewayLoops final : public LoopGroup {
  public:

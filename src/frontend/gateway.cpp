@@ -1,5 +1,6 @@
 #include "frontend/gateway.h"
 
+#include <filesystem>
 #include <map>
 
 #include "common/log.h"
@@ -30,41 +31,29 @@ class NbdGateway final : public Gateway {
         snapshot_client_(create_snapshot_client(runtime, options.client)),
         context_{runtime,
                  options,
-                 ExportTable(*client_, *snapshot_client_,
-                             [this](const std::string& name) {
-                               context_.sessions.close_connections(name);
-                             }),
-                 SessionTable(
-                     runtime, context_.options, context_.exports,
-                     [this] { context_.opener.retry_requests(); }, [this] { stop_if_drained(); },
-                     [this](const auto& session, const auto& target) {
-                       context_.arbiter.update_idle_holder(session, target);
-                     }),
-                 WriteArbiter(runtime, context_.options, context_.sessions,
-                              [this] { stop_if_drained(); }),
-                 ExportOpener(runtime, {context_.options, context_.sessions, context_.arbiter},
-                              context_.exports),
+                 *client_,
+                 *snapshot_client_,
+                 MarkerTable(runtime, *client_),
+                 ConnectionGroupTable(runtime, context_.markers, [this] { stop_if_drained(); }),
+                 ExportOpener({runtime, context_.options, *client_, *snapshot_client_,
+                               context_.markers, context_.groups}),
                  MemoryBudget(
                      runtime, options.max_total_buffer_bytes, options.max_connection_buffer_bytes,
                      options.loop_group != nullptr ? &options.loop_group->memory_totals : nullptr),
                  {}},
         stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {}
 
-  Result<> listen() {
+  // The destruction of the connections must not continue a shutdown.
+  ~NbdGateway() override { on_stopped_ = nullptr; }
+
+  Result<> start() {
     for (const std::string& address : context_.options.listen_addresses) {
-      if (context_.options.loop_index == 0) {
-        auto listener = context_.runtime.listen(
-            address, [this, index = listeners_.size()](std::unique_ptr<Stream> stream) {
-              accept(std::move(stream), index);
-            });
-        RETURN_IF_ERROR(listener);
-        listeners_.push_back(std::move(*listener));
-      }
-      const auto session_file = context_.sessions.open_file(address);
-      RETURN_IF_ERROR(session_file);
-      session_files_.push_back(*session_file);
+      if (context_.options.loop_index != 0) break;
+      auto listener = context_.runtime.listen(address, std::bind_front(&NbdGateway::accept, this));
+      RETURN_IF_ERROR(listener);
+      listeners_.push_back(std::move(*listener));
     }
-    return {};
+    return context_.markers.open_file(get_state_file_path(context_.options, "markers"));
   }
 
   void shut_down(std::function<void()> on_stopped) override {
@@ -72,16 +61,13 @@ class NbdGateway final : public Gateway {
     listeners_.clear();
     on_stopped_ = std::move(on_stopped);
     stop_timer_->start(context_.options.shutdown_timeout);
-    context_.sessions.verify_files();
-    // An idle guest reconnects late, and its volume must not look unused meanwhile.
-    context_.arbiter.retain_attachments();
+    context_.markers.verify_file();
     for (auto& [number, connection] : connections_) connection.shut_down();
     stop_if_drained();
   }
 
   void adopt_connection(std::unique_ptr<Stream> stream, const MovedConnection& moved) override {
-    if (!is_stopping_)
-      add_connection(std::move(stream), moved.address_index).continue_handshake(moved);
+    if (!is_stopping_) add_connection(std::move(stream)).continue_handshake(moved);
   }
 
   void collect_metrics(MetricList& metrics) const override {
@@ -104,7 +90,7 @@ class NbdGateway final : public Gateway {
   }
 
  private:
-  void accept(std::unique_ptr<Stream> stream, size_t address_index) {
+  void accept(std::unique_ptr<Stream> stream) {
     const LoopGroup* group = context_.options.loop_group;
     if ((group != nullptr ? group->connection_count.load() : connections_.size()) >=
         context_.options.max_connection_count) {
@@ -112,15 +98,15 @@ class NbdGateway final : public Gateway {
       return log_event(LogLevel::kWarning, "nbd_connection_refused", "max_connection_count={}",
                        context_.options.max_connection_count);
     }
-    add_connection(std::move(stream), address_index).start_handshake();
+    add_connection(std::move(stream)).start_handshake();
   }
 
-  NbdConnection& add_connection(std::unique_ptr<Stream> stream, size_t address_index) {
+  NbdConnection& add_connection(std::unique_ptr<Stream> stream) {
     if (LoopGroup* group = context_.options.loop_group) ++group->connection_count;
     const uint64_t number = ++last_connection_number_;
     return connections_
-        .try_emplace(number, context_, std::move(stream), address_index,
-                     *session_files_[address_index], [this, number] { remove_connection(number); })
+        .try_emplace(number, context_, std::move(stream),
+                     [this, number] { remove_connection(number); })
         .first->second;
   }
 
@@ -131,9 +117,8 @@ class NbdGateway final : public Gateway {
   }
 
   void stop_if_drained() {
-    if (on_stopped_ && connections_.empty() && !context_.arbiter.has_unfinished_change() &&
-        !context_.sessions.get_recorder().has_unfinished_update()) {
-      context_.sessions.call_when_durable([this](const Result<>&) {
+    if (on_stopped_ && connections_.empty() && context_.groups.is_empty()) {
+      context_.markers.call_when_durable([this](const Result<>&) {
         if (on_stopped_) stop_timer_->start(Duration::zero());
       });
     }
@@ -141,17 +126,21 @@ class NbdGateway final : public Gateway {
 
   std::unique_ptr<Client> client_;
   std::unique_ptr<SnapshotClient> snapshot_client_;
+  std::function<void()> on_stopped_;
   GatewayContext context_;
   std::map<uint64_t, NbdConnection> connections_;
   uint64_t last_connection_number_ = 0;
   bool is_stopping_ = false;
   std::vector<std::unique_ptr<Listener>> listeners_;
-  std::vector<SessionFile*> session_files_;  // By listen address.
-  std::function<void()> on_stopped_;
   std::unique_ptr<Timer> stop_timer_;
 };
 
 }  // namespace
+
+std::string get_state_file_path(const GatewayOptions& options, std::string_view extension) {
+  return std::filesystem::path(options.state_directory) /
+         fmt::format("{}.{}.{}", options.state_name, options.loop_index, extension);
+}
 
 Result<std::unique_ptr<Gateway>> start_gateway(Runtime& runtime, const GatewayOptions& options) {
   return start_gateway(runtime, options, create_client(runtime, options.client));
@@ -161,7 +150,7 @@ Result<std::unique_ptr<Gateway>> start_gateway(Runtime& runtime, const GatewayOp
                                                std::unique_ptr<Client> client) {
   RETURN_IF_ERROR(validate_options(options));
   auto gateway = std::make_unique<NbdGateway>(runtime, options, std::move(client));
-  RETURN_IF_ERROR(gateway->listen());
+  RETURN_IF_ERROR(gateway->start());
   return gateway;
 }
 

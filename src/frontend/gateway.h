@@ -19,36 +19,19 @@ namespace buddy {
 inline constexpr uint64_t kMaxNbdPayloadBytes = 32 * kMiB;
 inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxNbdPayloadBytes;
 
-// Which clients may have several connections to an export. NBD cannot tell a reconnect from an
-// additional connection, and one whose close was lost can still deliver an outdated write.
-enum class MultiConnectionPolicy {
-  kLocal,  // Known processes without a tag.
-  kAlways,
-  // For clients behind a proxy: no process counts as a client.
-  kNever,
-  // As kLocal, for a gateway that no proxy connects to: every process counts as a client.
-  kDirect,
-};
-
 struct GatewayOptions {
   // NBD has no retryable error, so a request that exceeds io_timeout closes its connection.
   ClientOptions client{.io_timeout = 30min};
   // "unix:/path" or "host:port". NBD has no authentication, so prefer Unix sockets and loopback.
   std::vector<std::string> listen_addresses = {"unix:/run/buddy/nbd.sock"};
-  // Holds the sessions of the TCP addresses.
+  // Holds the markers, in files whose names start with state_name.
   std::string state_directory;
-  // Wildcard patterns of the volumes that several clients of this gateway may write at once.
-  std::vector<std::string> shared_exports;
-  // For a PeerIdentity::id with is_process.
-  std::function<ProcessState(const std::string&)> get_process_state_by_id = [](const auto&) {
-    return ProcessState::kUnknown;
-  };
-  std::function<ProcessState(const PeerOrigin&)> get_process_state = [](const auto&) {
-    return ProcessState::kUnknown;
-  };
-  // A new client's first write takes the volume from another live gateway, which is then fenced.
-  bool is_attach_forced = false;
-  MultiConnectionPolicy multi_connection_policy = MultiConnectionPolicy::kLocal;
+  std::string state_name = "default";
+  // Wildcard patterns of the programs that are identified by their process. A relay must not match,
+  // because its guests would count as one client.
+  std::vector<std::string> direct_clients = {
+      "qemu-system-*", "qemu-kvm", "kvm",     "qemu-io", "qemu-img", "fio",       "nbdcopy",
+      "nbdinfo",       "nbddump",  "nbdfuse", "nbdublk", "nbdsh",    "nbd-client"};
 
   size_t max_connection_count = 16384;
   // From the accept until an export is chosen, which includes the attach.
@@ -64,6 +47,9 @@ struct GatewayOptions {
   LoopGroup* loop_group = nullptr;
   size_t loop_index = 0;
 };
+
+// The path of the file of loop `options.loop_index` with this extension.
+std::string get_state_file_path(const GatewayOptions& options, std::string_view extension);
 
 // Destroying it is equivalent to a crash.
 class Gateway {

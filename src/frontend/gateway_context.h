@@ -12,9 +12,10 @@ namespace buddy {
 struct GatewayContext {
   Runtime& runtime;
   const GatewayOptions options;
-  ExportTable exports;
-  SessionTable sessions;
-  WriteArbiter arbiter;
+  Client& client;
+  SnapshotClient& snapshots;
+  MarkerTable markers;
+  ConnectionGroupTable groups;
   ExportOpener opener;
   MemoryBudget memory;
   GatewayCounters counters;

@@ -1,13 +1,14 @@
 #pragma once
 
 // A gateway may run on several event loops. Each is a Gateway of its own, and owns the volumes
-// whose names select it, with their sessions and attachments. Loop 0 accepts every connection. When
+// whose names select it, with their markers and attachments. Loop 0 accepts every connection. When
 // a client names a volume, its connection moves to that volume's loop.
 
 #include <atomic>
 #include <string>
 #include <vector>
 
+#include "frontend/exports/peer.h"
 #include "frontend/memory_budget.h"
 #include "runtime/runtime.h"
 
@@ -24,17 +25,16 @@ struct NbdOptionState {
 // A connection in the middle of its handshake.
 struct MovedConnection {
   size_t loop_index = 0;
-  size_t address_index = 0;  // In GatewayOptions::listen_addresses.
   // The client's flags, the option that named the volume, and what has not been handled.
   std::vector<std::byte> input;
   NbdOptionState options;
-  PeerIdentity peer;
+  Peer peer;
 };
 
 // Thread-safe.
 class LoopGroup {
  public:
-  // Never changes between two starts, because each loop has its own session files.
+  // Never changes between two starts, because each loop has its own markers.
   virtual size_t select_loop(const std::string& volume_name) const = 0;
   // Called on the loop `source_index`, whose paused `stream` carries the connection. If it returns
   // true, the stream is unusable, and the connection reaches Gateway::adopt_connection or closes.

@@ -14,6 +14,7 @@
 #include "runtime/file_system.h"
 #include "runtime/host_cache.h"
 #include "runtime/loop_context.h"
+#include "runtime/process_identity.h"
 #include "runtime/resolver.h"
 #include "runtime/socket_listener.h"
 #include "runtime/socket_stream.h"
@@ -132,6 +133,15 @@ class IoUringLoop final : public EventLoop {
 
   std::unique_ptr<Stream> adopt_socket(FileDescriptor socket) override {
     return create_accepted_stream(context_, std::move(socket));
+  }
+
+  ProcessState get_process_state(const ProcessId& process) override {
+    return buddy::get_process_state(process);
+  }
+
+  std::unique_ptr<ProcessWatch> watch_process(const ProcessId& process,
+                                              const std::function<void()>& on_exit) override {
+    return buddy::watch_process(context_, process, on_exit);
   }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path) override {

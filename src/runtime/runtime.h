@@ -15,7 +15,6 @@
 #include <vector>
 
 #include "common/buffer.h"
-#include "common/peer_origin.h"
 #include "common/result.h"
 #include "common/units.h"
 
@@ -32,16 +31,35 @@ class Timer {
   virtual bool is_started() const = 0;
 };
 
+// No two processes have the same one, on any host.
+struct ProcessId {
+  auto operator<=>(const ProcessId&) const = default;
+
+  uint32_t boot_hash = 0;
+  uint32_t pid_namespace = 0;  // The observer's, in which `pid` is valid.
+  uint32_t pid = 0;
+  uint64_t start_ticks = 0;  // Clock ticks since the boot.
+};
+
+enum class ProcessState {
+  kUnknown,
+  kRunning,
+  kEnded,
+  kOtherBoot,  // It has ended, unless it runs on another host.
+};
+
+class ProcessWatch {
+ public:
+  virtual ~ProcessWatch() = default;
+};
+
 struct PeerIdentity {
-  // Never reused for another process. Without is_process, several processes may share it, and
-  // "ID/..." identifies one of them.
-  std::string id;
   std::string description;
-  // The peer is a known process on this host, so its close cannot be lost.
-  bool is_process = false;
-  // If the peer is a forked copy of a process, as a proxy's child is: a unique prefix of its id.
-  std::string parent_id;
-  PeerOrigin origin;
+  // The rest is known only for a Unix socket's peer that this process can inspect.
+  std::optional<ProcessId> process;
+  std::vector<std::string> arguments;
+  // Set if the process has been forked, and has executed no program since.
+  std::optional<ProcessId> forking_parent;
 };
 
 // The bytes of a stream's packets so far, with headers, acknowledgements and this end's
@@ -93,14 +111,12 @@ class Stream {
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.
   virtual bool has_peer_closed() const { return false; }
-  // The same for a peer with PeerIdentity::is_process, even if its close has not arrived yet.
-  virtual bool has_local_peer_closed() const { return has_peer_closed(); }
   // Whether the peer is known to receive nothing more, unlike one that has only stopped sending.
   // TCP shows that only with a reset.
   virtual bool has_peer_hung_up() const { return false; }
-  // Identifies the sender of the first bytes, inside their on_data. May block for some
-  // milliseconds.
-  virtual PeerIdentity identify_peer() const { return {}; }
+  // Identifies the sender of the first bytes, inside their on_data. Fails if that process has
+  // exited, and after a transient error.
+  virtual Result<PeerIdentity> identify_peer() const { return {}; }
   // Makes an idle peer's host answer every second from now on, and returns for how long nothing has
   // arrived from it. A host that no longer knows the connection resets it.
   virtual Duration probe_peer() { return {}; }
@@ -167,6 +183,15 @@ class Runtime {
   virtual std::string prefetch_address(const std::string& /*address*/,
                                        const std::string& /*hint*/) {
     return "";
+  }
+
+  virtual ProcessState get_process_state(const ProcessId& /*process*/) {
+    return ProcessState::kUnknown;
+  }
+  // Runs `on_exit` once, when the process may have ended. Null if that cannot be observed.
+  virtual std::unique_ptr<ProcessWatch> watch_process(const ProcessId& /*process*/,
+                                                      const std::function<void()>& /*on_exit*/) {
+    return nullptr;
   }
 
   // Creates the file durably if it is absent, and fails if another process has it open. These two

@@ -123,8 +123,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   int get_socket() const { return socket_.get(); }
-  PeerIdentity identify_peer() const {
-    return sender_ ? *sender_ : identify_tcp_peer(socket_.get());
+  Result<PeerIdentity> identify_peer() const {
+    if (sender_) return inspect_process(*sender_);
+    return PeerIdentity{.description =
+                            "address " + format_ip_address(get_peer_address(socket_.get()))};
   }
 
   FileDescriptor try_take_socket() {
@@ -215,7 +217,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void identify_sender() {
     if (state_ == State::kClosed) return;
     is_sender_unknown_ = false;
-    sender_ = std::make_unique<PeerIdentity>(identify_unix_sender(socket_.get()));
+    sender_ = find_unix_sender(socket_.get());
     start_receiving();
   }
 
@@ -340,7 +342,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RingOperation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
 
   bool is_sender_unknown_ = false;
-  std::unique_ptr<PeerIdentity> sender_;  // Of an accepted Unix socket.
+  std::optional<pid_t> sender_;  // Of an accepted Unix socket.
   RingOperation first_poll_{[this](const Completion&) { identify_sender(); }};
 
   bool is_receive_paused_ = false;
@@ -388,10 +390,7 @@ class SocketStream final : public Stream {
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_close_event(POLLRDHUP); }
   bool has_peer_hung_up() const override { return connection_->has_close_event(POLLHUP); }
-  bool has_local_peer_closed() const override {
-    return has_peer_closed() || has_local_tcp_peer_closed(connection_->get_socket());
-  }
-  PeerIdentity identify_peer() const override { return connection_->identify_peer(); }
+  Result<PeerIdentity> identify_peer() const override { return connection_->identify_peer(); }
   Duration probe_peer() override {
     const int socket = connection_->get_socket();
     tcp_info info{};

@@ -1,475 +1,360 @@
 #include "frontend/exports/export_opener.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "common/check.h"
 #include "common/log.h"
-#include "common/seeded_bug.h"
-#include "frontend/exports/client_matcher.h"
-#include "rpc/lineage.h"
+#include "frontend/exports/older_connections.h"
 
 namespace buddy {
 namespace {
 
-using Match = ClientMatcher::Match;
+using Kind = ExportName::Kind;
 
-constexpr size_t kMaxTagBytes = 64;
+// The previous client's release may be in flight at another gateway. The delay also slows QEMU,
+// which repeats a reconnect at once if the export has become read-only.
+constexpr Duration kSecondAttemptDelay = 100ms;
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 100ms;
 
-bool is_valid_tag(const std::string& tag) {
-  const auto is_printable = [](char letter) { return letter > ' ' && letter <= '~'; };
-  return !tag.empty() && tag.size() <= kMaxTagBytes && std::ranges::all_of(tag, is_printable);
-}
-
-// A tag's second connection may be a reconnect, which a delayed write of the first must not follow.
-// A snapshot has no writes.
-bool is_limited_to_one_connection(const GatewayOptions& options, const SessionRecord& client) {
-  return !client.tag.empty() && !is_snapshot_path(client.volume_name) &&
-         options.multi_connection_policy != MultiConnectionPolicy::kAlways;
-}
-
-bool has_broken_last_writer(const SessionList& sessions, const VolumeInfo& info) {
-  return std::ranges::any_of(sessions, [&](const auto& session) {
-    return session->is_broken && session->is_last_writer(info);
-  });
-}
-
-// Whether the client may be the last writer, which has used another gateway. Under a permit it may
-// be a migration's destination instead, and a process may have chosen this gateway to read.
-bool may_be_moved_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& info) {
-  return get_client_kind(key) != ClientKind::kProcess && !grant.claim.is_under_permit() &&
-         std::ranges::any_of(grant.records, [&](const ClientRecord& record) {
-           return record.claim.owner == info.owner;
-         });
-}
-
-bool is_last_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& info) {
-  return get_client_kind(key) != ClientKind::kAnonymous &&
-         std::ranges::any_of(grant.records, [&](const ClientRecord& record) {
-           return record.key == key && record.claim.owner == info.owner;
-         });
-}
-
-// Whether `session` is that of a tag which has not written here, and whose process has ended.
-bool is_unused_tag_session(const GatewayOptions& options, const Session& session) {
-  const SessionRecord& record = session.record;
-  return !record.tag.empty() && record.make_client_record().has_written == 0 &&
-         session.is_durable && session.sockets.empty() && has_process_ended(options, record);
-}
-
-// Whether `client` would take over its tag's `session` from another peer.
-bool is_new_tag_user(const GatewayOptions& options, const SessionRecord& client,
-                     const Session& session) {
-  return !client.tag.empty() && session.record.role != SessionRole::kReader &&
-         session.sockets.empty() && !is_shared_export(options, client.volume_name) &&
-         !have_same_peer(session.record, client) &&
-         !(is_anonymous(options, session.record) && is_anonymous(options, client));
+proto::AttachmentChange make_inspection() {
+  proto::AttachmentChange change;
+  change.mutable_inspect();
+  return change;
 }
 
 }  // namespace
 
-std::string get_volume_name(const std::string& export_name) {
-  return export_name.substr(0, export_name.find('+'));
+bool is_access_denied(const Error& error) {
+  return error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced ||
+         error.code == ErrorCode::kFailedPrecondition;
 }
 
-ExportOpener::ExportOpener(Runtime& runtime, const ExportContext& context, ExportTable& exports)
-    : runtime_(runtime), context_(context), exports_(exports), retries_(runtime) {}
+// The steps of one open, in the order of their methods. It runs to its end even if the connection
+// closes, because an attachment that the client has never learned of must be released.
+class ExportOpener::Opening {
+ public:
+  Opening(ExportOpener& opener, OpenRequest request, ExportName name)
+      : opener_(opener),
+        context_(opener.context_),
+        request_(std::move(request)),
+        name_(std::move(name)),
+        peer_(request_.connection->get_peer()),
+        wait_start_time_(context_.runtime.get_time()),
+        timer_(context_.runtime.create_timer([this] { (this->*next_step_)(); })) {}
 
-void ExportOpener::open_export(Request request) {
-  SessionRecord record{.volume_name = get_volume_name(request.export_name)};
-  if (record.volume_name.size() > kMaxSessionNameBytes) {
-    return request.callback(make_error(ErrorCode::kNotFound, "no volume has a name of {} bytes",
-                                       record.volume_name.size()));
-  }
-  if (record.volume_name != request.export_name) {
-    record.tag = request.export_name.substr(record.volume_name.size() + 1);
-    if (!is_valid_tag(record.tag)) {
-      return request.callback(
-          make_error(ErrorCode::kInvalidArgument,
-                     "invalid tag {:?}: expected 1 to {} printable ASCII characters without spaces",
-                     record.tag, kMaxTagBytes));
+  void resolve_name() {
+    if (name_.needs_marker() && context_.markers.is_loading()) {
+      return poll_again(&Opening::resolve_name);
     }
-    // Its client would get the volume's current data instead of a snapshot's.
-    if (is_snapshot_path(record.tag) && !is_snapshot_path(record.volume_name)) {
-      return request.callback(make_error(
-          ErrorCode::kInvalidArgument,
-          "invalid tag {:?}: expected no '@'; a snapshot's export is VOLUME@NAME+TAG", record.tag));
+    if (name_.needs_marker() && !context_.markers.get_load_result()) {
+      return fail(context_.markers.get_load_result().error());
     }
-  }
-  record.set_peer(request.socket->get_peer());
-  // A parent that opens exports itself, as fio does before it forks its jobs, is no proxy.
-  if (record.is_process) context_.sessions.add_client_process(record.peer_id);
-  if (context_.sessions.is_client_process(record.parent_id)) record.parent_id.clear();
-  record.key = make_client_key(context_.options, record);
-  advance_opening(openings_.insert(openings_.end(),
-                                   {std::move(request), std::move(record), runtime_.get_time()}));
-}
-
-template <typename Value, typename Store>
-Client::Callback<Value> ExportOpener::make_step_callback(Opening opening, Store store) {
-  return [this, opening, store](Result<Value> result) {
-    if (result) {
-      store(std::move(*result));
-      return advance_opening(opening);
+    if (name_.is_snapshot()) {
+      return context_.snapshots.look_up_snapshot(
+          name_.path, continue_with<SnapshotInfo>(&Opening::check_snapshot));
     }
-    const ClientMatcher matcher(context_.options, opening->record);
-    const SessionList candidates =
-        matcher.list_candidates(context_.sessions.list_sessions(opening->record.volume_name));
-    const bool is_deleted = result.error().code == ErrorCode::kNotFound && !candidates.empty();
-    finish_opening(opening, is_deleted
-                                ? matcher.refuse_resume(*candidates.front(), result.error().message)
-                                : tl::unexpected(result.error()));
-  };
-}
-
-void ExportOpener::advance_opening(Opening opening) {
-  if (!opening->request.is_waiting()) return finish_opening(opening, nullptr);
-  if (const Result<>& result = context_.sessions.get_load_result(); !result) {
-    return finish_opening(opening, tl::unexpected(result.error()));
+    open_volume();
   }
-  if (context_.sessions.is_loading() || !close_older_connections(*opening)) {
-    return retries_.push([this, opening] { advance_opening(opening); });
-  }
-  const std::string& name = opening->record.volume_name;
-  const ClientMatcher matcher(context_.options, opening->record);
-  const SessionList sessions = context_.sessions.list_sessions(name);
 
-  // This gateway may have missed a deletion, so only a volume's own clients skip the controller.
-  if (!opening->is_name_resolved) {
-    const auto own = std::ranges::find_if(sessions, [&](const auto& session) {
-      return (matcher.match_session(*session) == Match::kCertain ||
-              is_bug_seeded("name_is_resolved_from_cache")) &&
-             exports_.find_export(session->record.volume) != nullptr && !is_snapshot_path(name);
+ private:
+  using Step = void (Opening::*)();
+
+  // A step starts only for a client that still waits.
+  template <typename Value>
+  Client::Callback<Value> continue_with(void (Opening::*step)(const Value&)) {
+    return lifetime_.guard([this, step](const Result<Value>& result) {
+      if (!result) return fail(result.error());
+      if (!is_client_waiting()) return abandon();
+      (this->*step)(*result);
     });
-    if (own == sessions.end()) {
-      return exports_.open_export(
-          name, make_step_callback<std::shared_ptr<Export>>(opening, [opening](auto target) {
-            opening->target = std::move(target);
-            opening->is_name_resolved = true;
-            opening->is_owner_current = opening->target->volume == nullptr;
-            opening->grant.reset();
-          }));
+  }
+
+  void schedule_step(Step step, Duration delay) {
+    next_step_ = step;
+    timer_->start(delay);
+  }
+
+  void poll_again(Step step) {
+    schedule_step(step, std::clamp(get_wait_duration() / 4, kMinPollInterval, kMaxPollInterval));
+  }
+
+  Duration get_wait_duration() const { return context_.runtime.get_time() - wait_start_time_; }
+
+  bool is_client_waiting() const {
+    return request_.is_waiting() && !request_.connection->has_peer_hung_up();
+  }
+
+  void check_snapshot(const SnapshotInfo& info) {
+    snapshot_ = info;
+    identity_ = get_export_identity(name_.path, info);
+    if (name_.kind == Kind::kPinnedSnapshot && name_.snapshot_id != identity_.random_id) {
+      return fail({ErrorCode::kFenced,
+                   fmt::format("snapshot {:?} has the identifier {:016x}, expected {:016x}",
+                               name_.path, identity_.random_id, name_.snapshot_id)});
     }
-    auto target = exports_.find_export((*own)->record.volume);
-    if (std::exchange(opening->target, target) != target) opening->is_owner_current = false;
+    // Only a refusal depends on the volume's unlock_count.
+    if (!check_markers()) return open_volume();
+    admit_peer();
   }
 
-  OpenVolume* const volume = opening->target->volume;
-  const VolumeInfo info = opening->target->data->get_info();
-  SessionList candidates = matcher.list_candidates(sessions);
-  if (!candidates.empty() && !opening->is_owner_current) {
-    const bool has_no_writer = std::ranges::any_of(sessions, &Session::is_idle_holder) &&
-                               !has_writable_connection(sessions, info);
-    return volume->inspect_attachment(
-        /*is_idle=*/false, has_no_writer,
-        make_step_callback<AttachmentStatus>(opening, [opening](const AttachmentStatus& status) {
-          opening->is_owner_current = true;
-          opening->may_have_moved_owner = status.may_have_moved_owner;
-        }));
+  void open_volume() {
+    context_.client.open_volume(get_volume_name(name_.path),
+                                continue_with<std::shared_ptr<OpenVolume>>(&Opening::check_volume));
   }
-  if (volume != nullptr && candidates.size() == 1 &&
-      depends_on_other_gateways(*opening, *candidates.front())) {
-    if (!opening->grant) return request_claim(opening, candidates);
-    if (const Result<> result = reconcile_tag_session(*opening, candidates); !result) {
-      return finish_opening(opening, tl::unexpected(result.error()));
+
+  void check_volume(const std::shared_ptr<OpenVolume>& volume) {
+    volume_ = volume;
+    if (name_.kind == Kind::kEndpoint && volume_->get_info().id != name_.volume) {
+      return fail({ErrorCode::kFenced,
+                   fmt::format("this endpoint belongs to another volume {0:?} than the one that "
+                               "has this name now; run `buddy volume attach {1} --name NAME`",
+                               name_.path, name_.path)});
+    }
+    inspect_table();
+  }
+
+  void inspect_table() {
+    volume_->change_attachments(make_inspection(),
+                                continue_with<proto::AttachmentResult>(&Opening::handle_table));
+  }
+
+  void handle_table(const proto::AttachmentResult& result) {
+    table_ = result.table();
+    if (!name_.is_snapshot()) identity_ = get_export_identity(volume_->get_info(), table_);
+    unlock_state_ = {get_export_identity(volume_->get_info(), table_), table_.unlock_count()};
+    if (peer_.job_parent && find_attachment(peer_.job_parent) != nullptr) {
+      peer_.process = peer_.job_parent;
+    }
+    if (name_.needs_marker()) {
+      context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_);
+    }
+    if (const Result<> result_of_check = check_markers(); !result_of_check) {
+      return fail(result_of_check.error());
+    }
+    admit_peer();
+  }
+
+  Result<> check_markers() const {
+    if (!name_.needs_marker()) return {};
+    return context_.markers.check_peer(name_.get_marker_name(), peer_.process, identity_);
+  }
+
+  const proto::Attachment* find_attachment(const std::optional<ProcessId>& process) const {
+    const auto found = std::ranges::find(table_.attachments(), process, get_attached_process);
+    return found == table_.attachments().end() ? nullptr : &*found;
+  }
+
+  OlderConnections examine_older_connections() const {
+    return settle_older_connections(context_.groups.list_groups(*volume_), name_, peer_.process,
+                                    table_, get_wait_duration());
+  }
+
+  // No other opening runs between the check of the markers and the start of the group.
+  void admit_peer() {
+    if (request_.is_query) return answer_query();
+    if (name_.kind != Kind::kBare && !name_.has_token()) return start_group(&Opening::open_reader);
+    const OlderConnections older = examine_older_connections();
+    switch (older.verdict) {
+      case OlderConnections::Verdict::kNone:
+        return start_group(&Opening::open_attachment);
+      case OlderConnections::Verdict::kUndecided:
+        return poll_again(&Opening::await_older_connections);
+      case OlderConnections::Verdict::kSameProcess:
+        return succeed(older.group);
+      case OlderConnections::Verdict::kOtherClient:
+        if (!name_.has_token()) return start_group(&Opening::open_reader);
+        return fail(
+            {ErrorCode::kAttachedElsewhere,
+             fmt::format("attachment {:?} of volume {:?} is in use by {}; stop that client, "
+                         "or give this one its own attachment",
+                         older.group->attachment.value().name(), name_.path,
+                         older.group->connections.front()->get_peer().description)});
     }
   }
-  for (const auto& candidate : candidates) {
-    if (const Result<> result = matcher.check_candidate(*candidate, info); !result) {
-      return finish_opening(opening, tl::unexpected(result.error()));
+
+  void await_older_connections() {
+    if (!is_client_waiting()) return abandon();
+    if (examine_older_connections().verdict == OlderConnections::Verdict::kUndecided) {
+      return poll_again(&Opening::await_older_connections);
+    }
+    inspect_table();
+  }
+
+  void start_group(Step step) {
+    ConnectionGroup group{.name = name_, .process = peer_.process};
+    if (!name_.is_snapshot()) group.volume = volume_;
+    if (name_.needs_marker()) {
+      group.marker = context_.markers.begin_use(
+          {name_.get_marker_name(), peer_.process, identity_, unlock_state_});
+    }
+    group_ = context_.groups.add_group(std::move(group));
+    sync_marker(step);
+  }
+
+  void sync_marker(Step step) {
+    if (group_->marker == nullptr) return (this->*step)();
+    context_.markers.call_when_durable(lifetime_.guard([this, step](const Result<>& result) {
+      if (!result) return fail(result.error());
+      if (!is_client_waiting()) return abandon();
+      (this->*step)();
+    }));
+  }
+
+  void open_reader() {
+    if (snapshot_) {
+      group_->data = context_.snapshots.open_snapshot(*snapshot_);
+    } else {
+      group_->data = volume_->create_view({.rollback_count = identity_.version});
+    }
+    finish_group();
+  }
+
+  void open_attachment() {
+    report_exits();
+    volume_->change_attachments(make_open_change(), lifetime_.guard([this](const auto& result) {
+      handle_open_result(result);
+    }));
+  }
+
+  // Only an attachment's own gateway knows whether a connection has outlived the process. The
+  // changes take effect in order, and the open fails if these do.
+  void report_exits() const {
+    const ConnectionGroupTable::GroupList groups = context_.groups.list_groups(*volume_);
+    for (const proto::Attachment& attachment : table_.attachments()) {
+      const std::optional<ProcessId> process = get_attached_process(attachment);
+      const std::string& gateway = attachment.gateway();
+      if (!process || (!gateway.empty() && gateway != context_.options.client.gateway_name) ||
+          has_group(groups, *process) || !context_.markers.has_exited(name_.path, *process)) {
+        continue;
+      }
+      proto::AttachmentChange change;
+      *change.mutable_report_exit()->mutable_process() = attachment.process();
+      volume_->change_attachments(change, [](const auto&) {});
     }
   }
-  if (!candidates.empty() && matcher.match_session(*candidates.front()) == Match::kCertain) {
-    return continue_session(opening, candidates.front());
-  }
-  if (volume == nullptr) return start_session(opening, candidates);
-  // Another client of a shared export may have started a session during the request.
-  if (!opening->grant || opening->shared_claim.owner != find_shared_claim(*opening).owner) {
-    return request_claim(opening, candidates);
-  }
-  start_session(opening, candidates);
-}
 
-bool ExportOpener::depends_on_other_gateways(const OpeningState& opening,
-                                             const Session& session) const {
-  const GatewayOptions& options = context_.options;
-  const SessionRecord& client = opening.record;
-  const VolumeInfo info = opening.target->data->get_info();
-  if (client.tag.empty() || !is_same_export(session.record, info)) return false;
-  if (is_unused_tag_session(options, session)) return true;
-  if (!session.is_durable || !session.sockets.empty() || !session.may_write(info)) return false;
-  if (is_new_tag_user(options, client, session)) return true;
-  // An unknown peer is usually the same guest, whose reconnect must not wait for a claim without
-  // cause. A standby reconnects beside its source.
-  return is_anonymous(options, client) && opening.may_have_moved_owner &&
-         (session.is_last_writer(info) || !session.record.claim.is_under_permit());
-}
-
-Result<> ExportOpener::reconcile_tag_session(OpeningState& opening, SessionList& candidates) const {
-  Session& session = *candidates.front();
-  ClaimGrant& grant = opening.grant.value();
-  const VolumeInfo info = opening.target->data->get_info();
-  const bool has_written_elsewhere = is_last_writer(opening.record.key, grant, info);
-  const auto is_current = [&](const ClientRecord& record) { return record.is_current(info.owner); };
-  if (!has_written_elsewhere && std::ranges::none_of(grant.records, is_current)) return {};
-  // The session's old claim would fail a migration's first write.
-  if (has_process_ended(context_.options, session.record) &&
-      (has_written_elsewhere || grant.claim.is_under_permit())) {
-    if (session.is_last_writer(info)) grant.records.push_back(session.record.make_client_record());
-    if (!opening.request.is_query) context_.sessions.remove_session(session);
-    candidates.clear();
-    return {};
-  }
-  if (!has_written_elsewhere && !session.is_last_writer(info)) return {};
-  return ClientMatcher(context_.options, opening.record).check_last_writer_claim(grant.claim);
-}
-
-void ExportOpener::request_claim(Opening opening, const SessionList& candidates) {
-  // A tag's candidate is its own session, whose former peer is not this client.
-  const bool has_own_session = !opening->record.tag.empty() && !candidates.empty();
-  const uint64_t owner = has_own_session ? candidates.front()->record.claim.owner : 0;
-  const auto get_options = [this, opening, owner] {
-    return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target,
-                                              runtime_.get_time() - opening->start_time, owner);
-  };
-  ClaimOptions options = get_options();
-  options.may_be_last_writer =
-      !has_own_session && has_broken_last_writer(candidates, opening->target->data->get_info());
-  opening->grant.reset();
-  opening->shared_claim = find_shared_claim(*opening);
-  options.request = {.shared_claim = opening->shared_claim, .key = opening->record.key};
-  opening->target->volume->request_claim(
-      options, make_step_callback<ClaimGrant>(opening, [=, this](ClaimGrant grant) {
-        // A writer has resumed while the claim waited, so the next step repeats the request.
-        if (!options.has_other_writer && get_options().has_other_writer) return;
-        std::erase_if(grant.records, [&](const ClientRecord& record) {
-          return context_.sessions.has_session(opening->record.volume_name, record) ||
-                 !ClientMatcher(context_.options, opening->record).may_own_record(record) ||
-                 is_bug_seeded("other_gateways_sessions_are_ignored");
-        });
-        opening->grant = std::move(grant);
-        opening->is_owner_current = true;
-      }));
-}
-
-bool ExportOpener::close_older_connections(const OpeningState& opening) const {
-  const ClientMatcher matcher(context_.options, opening.record);
-  bool is_decided = true;
-  for (const auto& session : context_.sessions.list_sessions(opening.record.volume_name)) {
-    const Match match = matcher.match_session(*session);
-    // This may be a reconnect. An unread write of the abandoned connection must not execute after
-    // the client has resent it here and then written newer data.
-    for (NbdSocket* socket : std::vector(session->sockets)) {
-      if (match != Match::kCertain || opening.request.is_query) break;
-      if (socket->has_peer_closed() || socket->has_local_peer_closed()) {
-        socket->close();
-      } else if (is_replaceable(opening.record, socket->get_peer()) &&
-                 !is_bug_seeded("tag_keeps_its_older_connection")) {
-        socket->close_with_error("a newer connection has the same tag; see multi_connection");
+  proto::AttachmentChange make_open_change() const {
+    proto::AttachmentPeer peer;
+    peer.set_gateway(context_.options.client.gateway_name);
+    if (peer_.process) *peer.mutable_process() = encode_process(*peer_.process);
+    peer.set_is_incoming(peer_.is_incoming);
+    peer.set_description(peer_.description);
+    proto::AttachmentChange change;
+    if (!name_.has_token()) {
+      *change.mutable_open_name()->mutable_peer() = peer;
+      change.mutable_open_name()->set_rollback_count(identity_.version);
+      return change;
+    }
+    proto::AttachmentChange::OpenToken& open = *change.mutable_open_token();
+    *open.mutable_peer() = peer;
+    open.set_token(name_.token);
+    for (const proto::Attachment& attachment : table_.attachments()) {
+      const std::optional<ProcessId> process = get_attached_process(attachment);
+      if (process && context_.runtime.get_process_state(*process) != ProcessState::kRunning) {
+        *open.add_absent_processes() = attachment.process();
       }
     }
-    // An open takes nothing from another client, whose silent connection may recover.
-    if (match != Match::kNone || session->record.role == SessionRole::kWriter ||
-        session->record.continues_last_writer) {
-      const Duration waited = runtime_.get_time() - opening.start_time;
-      is_decided &= close_dead_connections(*session, waited,
-                                           /*may_close_silent=*/match == Match::kCertain);
-      session->may_be_superseded |= match == Match::kPossible && !session->sockets.empty() &&
-                                    !has_live_connection(*session, waited);
+    return change;
+  }
+
+  void handle_open_result(const Result<proto::AttachmentResult>& result) {
+    const bool is_taken =
+        result ? !result->has_attachment() : result.error().code == ErrorCode::kAttachedElsewhere;
+    if (is_taken && !std::exchange(is_second_attempt_, true)) {
+      context_.groups.finish_group(std::exchange(group_, nullptr));
+      return schedule_step(&Opening::inspect_table, kSecondAttemptDelay);
     }
-  }
-  return is_decided;
-}
-
-bool ExportOpener::is_replaceable(const SessionRecord& client, const PeerIdentity& peer) const {
-  const MultiConnectionPolicy policy = context_.options.multi_connection_policy;
-  return is_limited_to_one_connection(context_.options, client) &&
-         (policy == MultiConnectionPolicy::kNever ||
-          (policy != MultiConnectionPolicy::kDirect && !peer.parent_id.empty()) ||
-          (peer.is_process && peer.id == client.peer_id));
-}
-
-void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Session>& session) {
-  const SessionRecord& client = opening->record;
-  const auto is_in_use = [&](const NbdSocket* socket) {
-    return !is_replaceable(client, socket->get_peer());
-  };
-  if (is_limited_to_one_connection(context_.options, client) &&
-      std::ranges::any_of(session->sockets, is_in_use)) {
-    return finish_opening(opening,
-                          make_error(ErrorCode::kAttachedElsewhere,
-                                     "export '{}' is already open with the tag {:?}; give each "
-                                     "connection its own tag",
-                                     client.volume_name, client.tag));
-  }
-  // Another connection of this client is still recording the session.
-  if (!session->is_durable) return retries_.push([this, opening] { advance_opening(opening); });
-  if (opening->request.is_query || !replace_tag_user(*opening, *session)) {
-    return finish_opening(opening, session);
-  }
-  // Another process with the tag waits meanwhile.
-  session->is_durable = false;
-  context_.sessions.call_when_durable([this, opening, session](const Result<>& result) {
-    session->is_durable = true;
-    if (!result) return finish_opening(opening, tl::unexpected(result.error()));
-    advance_opening(opening);
-  });
-}
-
-bool ExportOpener::replace_tag_user(const OpeningState& opening, Session& session) const {
-  const GatewayOptions& options = context_.options;
-  const SessionRecord& client = opening.record;
-  if (!is_new_tag_user(options, client, session)) return false;
-  for (const auto& other : context_.sessions.list_sessions(client.volume_name)) {
-    if (other->record.is_former_tag_user() && have_same_peer(other->record, client)) {
-      context_.sessions.remove_session(*other);
+    if (!result) {
+      // The change may still take effect, so the process's exit must be reported.
+      group_->is_broken = peer_.process && is_retryable(result.error().code);
+      return fail(result.error());
     }
-  }
-  SessionRecord former = session.record;
-  former.key = make_client_key(ClientKind::kProcess, former.tag + ' ' + former.peer_id);
-  former.recorded_state = ClientState::kAbsent;
-  if (!is_anonymous(options, former) && !has_client_ended(options, former)) {
-    const auto added = context_.sessions.add_session(*session.file, std::move(former));
-    added->is_durable = added->is_broken = true;
-    added->awaits_first_reconnect = session.awaits_first_reconnect;
-    added->is_idle_holder = session.is_idle_holder;
-    added->retained_export = session.retained_export;
-    session.is_admitted_writer = false;
-  }
-  session.record.set_peer(opening.request.socket->get_peer());
-  session.store_record();
-  return true;
-}
-
-void ExportOpener::remove_redundant_sessions(SessionList candidates) const {
-  std::erase_if(candidates, [](const auto& candidate) {
-    return !candidate->is_broken || !candidate->sockets.empty() ||
-           get_client_kind(candidate->record.key) != ClientKind::kAnonymous;
-  });
-  // No client ends these sessions. The first restricts later clients as much as all of them, and
-  // the latest may be that of the most processes.
-  const auto latest = std::ranges::max_element(candidates, {}, [](const auto& candidate) {
-    return candidate->record.origin.observation_ticks;
-  });
-  for (const auto& candidate : candidates | std::views::drop(1)) {
-    if (candidate != *latest) context_.sessions.remove_session(*candidate);
-  }
-}
-
-void ExportOpener::start_session(Opening opening, SessionList candidates) {
-  SessionRecord& record = opening->record;
-  const VolumeInfo info = opening->target->data->get_info();
-  record.volume = info.id;
-  const Result<WriteClaim> chosen_claim = choose_claim(*opening);
-  if (!chosen_claim) return finish_opening(opening, tl::unexpected(chosen_claim.error()));
-  record.claim = *chosen_claim;
-  const bool may_be_last_writer =
-      has_broken_last_writer(candidates, info) ||
-      (opening->grant && may_be_moved_writer(record.key, *opening->grant, info));
-  // No other client has written since the last writer opened the export.
-  std::erase_if(candidates, [&](const auto& candidate) { return candidate->is_last_writer(info); });
-  for (const auto& candidate : candidates) {
-    if (candidate->record.role != SessionRole::kClaimant) continue;
-    WriteClaim claim = candidate->record.claim;
-    claim.owner = record.claim.owner;
-    // The standby's claim would let any anonymous client fence the connected holder, and QEMU
-    // repeats a read-only reconnect without end.
-    if (candidate->is_broken && claim.is_under_permit() && !record.claim.is_granted()) {
-      const ClientMatcher matcher(context_.options, record);
-      return finish_opening(
-          opening,
-          matcher.refuse_resume(*candidate, "it has no tag, and its handover permit has ended"));
+    if (result->has_attachment()) group_->attachment = result->attachment();
+    group_->data = volume_->create_view(get_volume_access(*result));
+    if (group_->marker == nullptr || result->table().unlock_count() == unlock_state_.unlock_count) {
+      return finish_group();
     }
-    if (claim.is_older(record.claim)) record.claim = claim;
+    unlock_state_.unlock_count = result->table().unlock_count();
+    context_.markers.record_check(*group_->marker, unlock_state_);
+    sync_marker(&Opening::finish_group);
   }
-  // A client that continues another gateway's session keeps its flags, as in finish_opening.
-  const bool is_continued = opening->grant && !opening->grant->records.empty() &&
-                            get_client_kind(record.key) != ClientKind::kAnonymous;
-  const bool is_writable =
-      record.claim.is_granted() && (is_continued || record.claim.is_current(info.owner));
-  record.role = is_writable ? SessionRole::kClaimant : SessionRole::kReader;
-  record.may_have_written = is_writable && may_be_last_writer;
-  record.continues_last_writer =
-      is_writable && opening->grant && is_last_writer(record.key, *opening->grant, info);
-  if (opening->request.is_query) {
-    return finish_opening(opening, std::make_shared<Session>(Session{record}));
-  }
-  if (!is_writable && opening->grant && opening->grant->claim.is_granted() &&
-      !(candidates.empty() && opening->grant->records.empty())) {
-    log_event(LogLevel::kWarning, "export_needs_tag",
-              "volume={} reason=\"the export is read-only, because this client cannot be told from "
-              "one that opened it before the last write; disconnect that one, or open VOLUME+TAG\"",
-              record.volume_name);
-  }
-  if (is_anonymous(context_.options, record)) remove_redundant_sessions(std::move(candidates));
-  store_session(opening);
-}
 
-Result<WriteClaim> ExportOpener::choose_claim(const OpeningState& opening) const {
-  const VolumeInfo info = opening.target->data->get_info();
-  if (!opening.grant) return WriteClaim{info.owner};
-  const ClaimGrant& grant = *opening.grant;
-  const auto is_current = [&](const ClientRecord& record) { return record.is_current(info.owner); };
-  if (grant.is_shared_claim_valid && std::ranges::all_of(grant.records, is_current)) {
-    return opening.shared_claim;
+  void finish_group() {
+    if (!is_client_waiting()) return abandon();
+    group_->state = ConnectionGroup::State::kOpen;
+    succeed(std::exchange(group_, nullptr));
   }
-  return ClientMatcher(context_.options, opening.record).restrict_claim(grant, info);
-}
 
-WriteClaim ExportOpener::find_shared_claim(const OpeningState& opening) const {
-  WriteClaim newest;
-  if (!is_shared_export(context_.options, opening.record.volume_name)) return newest;
-  const VolumeInfo info = opening.target->data->get_info();
-  for (const auto& session : context_.sessions.list_sessions(opening.record.volume_name)) {
-    if (session->record.volume != info.id || !session->may_write(info)) continue;
-    const WriteClaim& claim = session->record.claim;
-    if (claim.owner == info.owner) return claim;
-    if (newest.is_older(claim)) newest = claim;
+  void answer_query() {
+    const proto::Attachment* own = find_attachment(peer_.process);
+    const bool has_own = own != nullptr && own->kind() != proto::Attachment::TOKEN &&
+                         own->kind() != proto::Attachment::LIBRARY;
+    const bool has_writer = find_by_role(table_, proto::Attachment::WRITER) != nullptr ||
+                            find_by_role(table_, proto::Attachment::SHARED_WRITER) != nullptr;
+    const bool may_write =
+        name_.has_token() || (name_.kind == Kind::kBare && (has_own || !has_writer));
+    finish(OpenedExport{snapshot_ ? snapshot_->size_bytes : volume_->get_info().size_bytes,
+                        !may_write});
   }
-  return newest;
-}
 
-void ExportOpener::store_session(Opening opening) {
-  const auto session = context_.sessions.add_session(*opening->request.file, opening->record);
-  const auto finish = [this, opening, session](const Result<>& result) {
-    if (!result || !opening->request.is_waiting()) context_.sessions.remove_session(*session);
-    retries_.retry_now();
-    if (!result) return finish_opening(opening, tl::unexpected(result.error()));
-    session->is_durable = true;
-    finish_opening(opening, session);
-  };
-  context_.sessions.call_when_durable([=, this](const Result<>& result) {
-    if (!result || !opening->request.is_waiting()) return finish(result);
-    context_.sessions.get_recorder().record_session(session, finish);
-  });
-}
+  void succeed(const std::shared_ptr<ConnectionGroup>& group) {
+    const bool is_read_only = !group->attachment || group->attachment->is_read_only();
+    log_event(LogLevel::kInfo, group->attachment ? "export_opened" : "export_read_only",
+              "volume={} client={:?} attachment={:?}", name_.path, peer_.description,
+              group->attachment ? group->attachment->name() : "");
+    finish(OpenedExport{group->data->get_info().size_bytes, is_read_only,
+                        std::make_shared<ExportHandle>(context_.runtime, context_.groups, group,
+                                                       *request_.connection)});
+  }
 
-void ExportOpener::finish_opening(Opening opening,
-                                  const Result<std::shared_ptr<Session>>& session) {
-  const OpeningState state = std::move(*opening);
-  openings_.erase(opening);
-  const Request& request = state.request;
-  if (!request.is_waiting()) return;
-  const std::string& client = request.socket->get_peer().description;
-  if (!session) {
-    log_event(LogLevel::kWarning, "export_refused", "client={:?} reason={:?}", client,
-              session.error().message);
-    return request.callback(tl::unexpected(session.error()));
+  void fail(const Error& error) {
+    log_event(LogLevel::kWarning, "export_refused", "client={:?} reason={:?}", peer_.description,
+              error.message);
+    finish(tl::unexpected(error));
   }
-  const VolumeInfo info = state.target->data->get_info();
-  OpenedExport opened{
-      .size_bytes = info.size_bytes,
-      // A void claim does not change this flag, because QEMU aborts after a read-only reconnect.
-      .is_read_only = (*session)->record.role == SessionRole::kReader,
-      .allows_multiple_connections = is_multi_connection_enabled(context_.options, state.record)};
-  if (!request.is_query) {
-    if (opened.is_read_only) {
-      log_event(LogLevel::kInfo, "export_read_only", "volume={} client={:?}",
-                state.record.volume_name, client);
-    }
-    opened.handle =
-        std::make_shared<ExportHandle>(context_, *session, state.target, *request.socket);
+
+  void abandon() { finish(make_error(ErrorCode::kConnectionClosed, "the client has closed")); }
+
+  // Destroys this object.
+  void finish(Result<OpenedExport> result) {
+    if (group_ != nullptr) context_.groups.finish_group(group_);
+    const OpenRequest request = std::move(request_);
+    opener_.openings_.erase(this);
+    if (request.is_waiting()) request.callback(std::move(result));
   }
-  request.callback(std::move(opened));
+
+  ExportOpener& opener_;
+  const Context& context_;
+  OpenRequest request_;
+  const ExportName name_;
+  Peer peer_;
+  const MonotonicTime wait_start_time_;
+  bool is_second_attempt_ = false;
+
+  std::optional<SnapshotInfo> snapshot_;
+  std::shared_ptr<OpenVolume> volume_;
+  proto::AttachmentTable table_;
+  ExportIdentity identity_;
+  UnlockState unlock_state_;
+  std::shared_ptr<ConnectionGroup> group_;  // While it is in kOpening.
+
+  Step next_step_ = nullptr;
+  const std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
+};
+
+ExportOpener::ExportOpener(const Context& context) : context_(context) {}
+
+ExportOpener::~ExportOpener() = default;
+
+void ExportOpener::open_export(OpenRequest request) {
+  Result<ExportName> name = parse_export_name(request.export_name);
+  if (!name) return request.callback(tl::unexpected(name.error()));
+  auto opening = std::make_unique<Opening>(*this, std::move(request), std::move(*name));
+  Opening& started = *opening;
+  openings_.emplace(&started, std::move(opening));
+  started.resolve_name();
 }
 
 }  // namespace buddy

@@ -84,8 +84,7 @@ void CommandQueue::release_commands(
     const bool is_executed = status == ExecutionStatus::kExecuted;
     if (is_executed || entry.command.split_bytes != split_bytes) wake_other_queues();
     if (is_executed || !socket_.is_open()) continue;
-    const bool may_be_overtaken =
-        status == ExecutionStatus::kThrottled && is_allocating(entry.command.header);
+    const bool may_be_overtaken = is_allocating(entry.command.header);
     entries_.insert(entries_.begin() + index++, std::move(entry));
     if (!may_be_overtaken) return;
   }

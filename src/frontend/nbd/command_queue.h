@@ -34,15 +34,13 @@ struct NbdCommand {
 
 enum class ExecutionStatus {
   kExecuted,
-  // The connection's later commands wait too.
-  kBlocked,
   // It waits for the volume's limits. If it is_allocating, the commands that are not overtake it,
-  // unless they conflict. Otherwise as kBlocked.
+  // unless they conflict. Otherwise all of the connection's later commands wait.
   kThrottled,
 };
 
-// The commands that one connection has received and not yet submitted. The queues of one volume
-// release conflicting commands in their order of arrival.
+// The commands that one connection has received and not yet submitted. The queues of one
+// ConnectionGroup release conflicting commands in their order of arrival.
 //
 // A connection whose peer has closed may have unread writes, which that client resends on another.
 // So a write also waits until such a connection has been read to its end, or has been closed.

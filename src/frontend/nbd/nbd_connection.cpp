@@ -3,12 +3,10 @@
 namespace buddy {
 
 NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
-                             size_t address_index, SessionFile& session_file,
                              std::function<void()> on_finished)
     : context_(context),
-      address_index_(address_index),
       socket_(
-          std::move(stream),
+          std::move(stream), context.options.direct_clients,
           {.consume_input = [this](ByteSpan& input) { consume_input(input); },
            .on_drained = [this] { handle_drained(); },
            .on_closed = [this] { handle_close(); },
@@ -16,7 +14,7 @@ NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> st
                [this] { return transmission_ ? transmission_->get_missing_payload() : Buffer(); },
            .may_defer_drained =
                [this] { return transmission_ && !context_.memory.has_waiting_accounts(); }}),
-      handshake_(socket_, context, session_file),
+      handshake_(socket_, context),
       handshake_timer_(context.runtime.create_timer(
           [this] { socket_.close_with_error("the handshake timed out"); })),
       move_timer_(context.runtime.create_timer([this] { try_move(); })),
@@ -56,7 +54,6 @@ void NbdConnection::try_move() {
   const bool has_moved = socket_.try_move_stream([&](Stream& stream, ByteSpan input) {
     MovedConnection moved = *move;
     moved.peer = socket_.get_peer();
-    moved.address_index = address_index_;
     moved.input.insert(moved.input.end(), input.begin(), input.end());
     return context_.options.loop_group->try_move_connection(context_.options.loop_index, stream,
                                                             moved);
@@ -70,7 +67,6 @@ void NbdConnection::handle_drained() {
 }
 
 void NbdConnection::handle_close() {
-  handshake_.handle_close();
   if (transmission_) transmission_->handle_close();
   finish_if_idle();
 }

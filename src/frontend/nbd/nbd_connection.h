@@ -11,8 +11,8 @@ namespace buddy {
 class NbdConnection {
  public:
   // `on_finished` runs from a timer, and may destroy the connection.
-  NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream, size_t address_index,
-                SessionFile& session_file, std::function<void()> on_finished);
+  NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
+                std::function<void()> on_finished);
 
   // Call one of these two first.
   void start_handshake() { socket_.send_struct(nbd::Greeting{}); }
@@ -30,7 +30,6 @@ class NbdConnection {
   void finish_if_idle();
 
   GatewayContext& context_;
-  const size_t address_index_;
   NbdSocket socket_;
   NbdHandshake handshake_;
   std::optional<NbdTransmission> transmission_;

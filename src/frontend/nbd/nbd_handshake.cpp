@@ -33,8 +33,8 @@ void append_bytes(std::vector<std::byte>& destination, ByteSpan bytes) {
 
 }  // namespace
 
-NbdHandshake::NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file)
-    : socket_(socket), context_(context), session_file_(session_file) {}
+NbdHandshake::NbdHandshake(NbdSocket& socket, GatewayContext& context)
+    : socket_(socket), context_(context) {}
 
 void NbdHandshake::consume_input(ByteSpan& input) {
   is_consuming_ = true;
@@ -104,7 +104,7 @@ void NbdHandshake::handle_option() {
 bool NbdHandshake::request_move(const std::string& export_name) {
   const LoopGroup* group = context_.options.loop_group;
   if (group == nullptr) return false;
-  const size_t loop_index = group->select_loop(get_volume_name(export_name));
+  const size_t loop_index = group->select_loop(get_export_path(export_name));
   if (loop_index == context_.options.loop_index) return false;
   state_ = State::kFinished;
   move_ = {.loop_index = loop_index, .options = options_};
@@ -131,7 +131,7 @@ Client::Callback<Value> NbdHandshake::wait_for_cluster(Handler handler) {
 
 void NbdHandshake::handle_list() {
   if (!option_data_.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
-  context_.exports.list_exports(
+  context_.client.list_volumes(
       wait_for_cluster<std::vector<std::string>>([this](const std::vector<std::string>& names) {
         for (const std::string& name : names) {
           send_reply(nbd::kReplyServer, encode_struct(nbd::Big32(name.size())), name);
@@ -173,10 +173,10 @@ void NbdHandshake::handle_meta_context() {
   if (!is_valid || !data.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
 
   if (is_selection) options_.context_export_name = name;
-  const std::string path = get_volume_name(name);
+  const std::string path = get_export_path(name);
   if (!is_snapshot_path(path))
     return send_meta_contexts(match_meta_contexts(nullptr, queries, !is_selection));
-  context_.exports.look_up_snapshot(
+  context_.snapshots.look_up_snapshot(
       path, wait_for_cluster<SnapshotInfo>([this, queries, is_selection](const SnapshotInfo& info) {
         send_meta_contexts(match_meta_contexts(&info, queries, !is_selection));
       }));
@@ -200,7 +200,7 @@ void NbdHandshake::open_export(const std::string& name) {
     if (name != options_.context_export_name) options_.context_names.clear();
     auto contexts = resolve_meta_contexts(handle->get_volume(), options_.context_names);
     if (!contexts) {
-      handle->leave_session(ConnectionEnd::kDisconnectCommand);
+      handle->disconnect();
       return send_cluster_error(contexts.error());
     }
     if (option_.option == nbd::kOptionGo) {
@@ -221,35 +221,19 @@ void NbdHandshake::open_export(const std::string& name) {
   const auto is_waiting = [this, lifetime = Lifetime::Observer(lifetime_)] {
     return !lifetime.has_ended() && socket_.is_accepting_input();
   };
-  const auto handle_result = [this, callback = wait_for_cluster<OpenedExport>(finish_handshake)](
-                                 Result<OpenedExport> opened) {
-    if (!opened || opened->handle == nullptr) return callback(std::move(opened));
-    announce_connection(std::move(*opened), callback);
-  };
   context_.opener.open_export({.export_name = name,
                                .is_query = option_.option == nbd::kOptionInfo,
-                               .socket = &socket_,
+                               .connection = &socket_,
                                .is_waiting = is_waiting,
-                               .file = &session_file_,
-                               .callback = handle_result});
-}
-
-void NbdHandshake::announce_connection(OpenedExport opened,
-                                       const Client::Callback<OpenedExport>& callback) {
-  opened_ = std::move(opened);
-  opened_.handle->announce_connection([this, callback](const Result<>& result) {
-    if (result) return callback(std::exchange(opened_, {}));
-    opened_ = {};
-    callback(tl::unexpected(result.error()));
-  });
+                               .callback = wait_for_cluster<OpenedExport>(finish_handshake)});
 }
 
 nbd::ExportDescription NbdHandshake::describe_export(const OpenedExport& opened) const {
   uint16_t flags = nbd::kHasFlags | nbd::kSendFlush | nbd::kSendFua | nbd::kSendTrim |
                    nbd::kSendWriteZeroes | nbd::kSendFastZero;
   if (options_.has_structured_replies) flags |= nbd::kSendDontFragment;
-  if (opened.is_read_only) flags |= nbd::kReadOnly;
-  if (opened.allows_multiple_connections) flags |= nbd::kCanMultiConn;
+  // Otherwise a client could resend a write on another connection of the same generation.
+  if (opened.is_read_only) flags |= nbd::kReadOnly | nbd::kCanMultiConn;
   return {.size_bytes = opened.size_bytes, .flags = flags};
 }
 

@@ -25,7 +25,7 @@ struct NegotiatedExport {
 // The server side of the fixed newstyle handshake. It handles one option at a time.
 class NbdHandshake {
  public:
-  NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file);
+  NbdHandshake(NbdSocket& socket, GatewayContext& context);
 
   // Another loop has answered the first options.
   void restore_options(const MovedConnection& moved) { options_ = moved.options; }
@@ -37,7 +37,6 @@ class NbdHandshake {
   void consume_input(ByteSpan& input);
   // Empty until the client has chosen an export.
   std::optional<NegotiatedExport> take_result() { return std::exchange(result_, std::nullopt); }
-  void handle_close() { opened_ = {}; }
 
  private:
   enum class State { kClientFlags, kOptionHeader, kOptionData, kWaitingForCluster, kFinished };
@@ -54,8 +53,6 @@ class NbdHandshake {
   void handle_meta_context();
   void send_meta_contexts(const std::vector<std::string>& names);
   void open_export(const std::string& name);
-  // Passes `opened` to `callback` after ExportHandle::announce_connection.
-  void announce_connection(OpenedExport opened, const Client::Callback<OpenedExport>& callback);
 
   // Wraps `handler` as the callback of a request to the cluster.
   template <typename Value, typename Handler>
@@ -68,7 +65,6 @@ class NbdHandshake {
 
   NbdSocket& socket_;
   GatewayContext& context_;
-  SessionFile& session_file_;
 
   State state_ = State::kClientFlags;
   bool is_consuming_ = false;
@@ -79,7 +75,6 @@ class NbdHandshake {
 
   std::optional<MovedConnection> move_;
   NbdOptionState options_;
-  OpenedExport opened_;  // Only during announce_connection.
   std::optional<NegotiatedExport> result_;
   Lifetime lifetime_;
 };

@@ -6,12 +6,13 @@
 
 namespace buddy {
 
-NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers)
-    : stream_(std::move(stream)), handlers_(std::move(handlers)) {
+NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, const std::vector<std::string>& direct_clients,
+                     Handlers handlers)
+    : stream_(std::move(stream)), handlers_(std::move(handlers)), direct_clients_(direct_clients) {
   stream_->set_handlers(
       {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
        .on_drained = [this] { handle_drained(); },
-       .on_closed = [this](const Error& error) { handle_close(error); },
+       .on_closed = [this](const Error&) { close(); },
        .get_destination = [this] { return get_destination(); },
        .may_defer_drained = [this] { return !is_closing_ && handlers_.may_defer_drained(); }});
 }
@@ -70,20 +71,17 @@ void NbdSocket::close() {
 void NbdSocket::close_with_error(std::string_view reason) {
   if (!is_open()) return;
   log_event(LogLevel::kWarning, "nbd_connection_closed", "reason=\"{}\"", reason);
-  is_aborted_ = !has_peer_closed() && !has_local_peer_closed();
   close();
-}
-
-bool NbdSocket::is_peer_gone() {
-  if (!has_peer_closed()) return false;
-  if (!queued_bytes_at_peer_close_) queued_bytes_at_peer_close_ = queued_bytes_;
-  return queued_bytes_ == *queued_bytes_at_peer_close_ || has_peer_hung_up();
 }
 
 void NbdSocket::handle_data(ByteSpan bytes) {
   received_bytes_ += bytes.size();
-  if (!std::exchange(has_received_, true)) peer_ = stream_->identify_peer();
-  if (peer_.id.empty()) return close_with_error("too many open files to identify the client");
+  if (!std::exchange(has_received_, true)) {
+    const Result<PeerIdentity> identity = stream_->identify_peer();
+    if (!identity)
+      return close_with_error("cannot identify the client: " + identity.error().message);
+    peer_ = classify_peer(*identity, direct_clients_);
+  }
   if (backlog_.empty() && !is_input_stopped_) handlers_.consume_input(bytes);
   if (bytes.empty() || is_input_stopped_) return;
   backlog_.insert(backlog_.end(), bytes.begin(), bytes.end());
@@ -93,11 +91,6 @@ void NbdSocket::handle_data(ByteSpan bytes) {
 void NbdSocket::handle_drained() {
   if (is_closing_) return close();
   handlers_.on_drained();
-}
-
-void NbdSocket::handle_close(const Error& error) {
-  has_peer_closed_ = error.code == ErrorCode::kConnectionClosed;
-  close();
 }
 
 Buffer NbdSocket::get_destination() const {

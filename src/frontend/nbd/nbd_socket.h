@@ -6,13 +6,13 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/runtime.h"
+#include "frontend/exports/peer.h"
 
 namespace buddy {
 
 // A stream whose reader may stop in the middle of the received bytes. The rest is kept, and the
 // stream is not read until the reader has consumed it.
-class NbdSocket {
+class NbdSocket final : public PeerConnection {
  public:
   // None of these may destroy the socket.
   struct Handlers {
@@ -26,7 +26,9 @@ class NbdSocket {
     std::function<bool()> may_defer_drained;
   };
 
-  NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers);
+  // `direct_clients` outlives the socket.
+  NbdSocket(std::unique_ptr<Stream> stream, const std::vector<std::string>& direct_clients,
+            Handlers handlers);
 
   // Both do nothing once the socket is closed.
   void send(Buffer buffer);
@@ -41,7 +43,7 @@ class NbdSocket {
   // Not from inside consume_input.
   void resume_input();
   // As if the bytes had arrived from `peer`. Call it before any have.
-  void inject_input(ByteSpan bytes, const PeerIdentity& peer) {
+  void inject_input(ByteSpan bytes, const Peer& peer) {
     peer_ = peer;
     has_received_ = true;
     handle_data(bytes);
@@ -55,30 +57,15 @@ class NbdSocket {
   // Stops the input, and closes once everything has been sent.
   void close_after_sending();
   void close();
-  // Logs the reason and closes.
-  void close_with_error(std::string_view reason);
+  void close_with_error(std::string_view reason) override;
 
   bool is_open() const { return stream_ != nullptr; }
   bool is_accepting_input() const { return !is_input_stopped_; }
   // The sender of the first bytes.
-  const PeerIdentity& get_peer() const { return peer_; }
-  // As in Stream. The socket is open.
-  Duration probe_peer() { return stream_->probe_peer(); }
-  bool has_peer_hung_up() const { return stream_->has_peer_hung_up(); }
-  bool has_local_peer_closed() const {
-    return peer_.is_process && stream_->has_local_peer_closed();
-  }
-  // Whether the peer has ever left probe_peer unanswered for a whole timeout. The probes continue.
-  bool has_probe_timed_out() const { return has_probe_timed_out_; }
-  void record_probe_timeout() { has_probe_timed_out_ = true; }
-  // Once the socket is closed: whether the peer closed or reset it first.
-  bool has_peer_closed() const { return is_open() ? stream_->has_peer_closed() : has_peer_closed_; }
-  // Like has_peer_closed, but false for a peer that has only stopped sending. Over TCP, only a
-  // reply that causes no reset shows that, so it needs one since an earlier call. The socket is
-  // open.
-  bool is_peer_gone();
-  // Whether close_with_error has closed the socket while the peer had it open.
-  bool is_aborted() const { return is_aborted_; }
+  const Peer& get_peer() const override { return peer_; }
+  Duration probe_peer() override { return is_open() ? stream_->probe_peer() : Duration::max(); }
+  bool has_peer_closed() const override { return !is_open() || stream_->has_peer_closed(); }
+  bool has_peer_hung_up() const override { return !is_open() || stream_->has_peer_hung_up(); }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
   size_t get_kernel_queue_bytes() const {
     return is_open() ? stream_->get_kernel_queue_bytes() : 0;
@@ -91,25 +78,20 @@ class NbdSocket {
  private:
   void handle_data(ByteSpan bytes);
   void handle_drained();
-  void handle_close(const Error& error);
   Buffer get_destination() const;
 
   std::unique_ptr<Stream> stream_;
   const Handlers handlers_;
-  PeerIdentity peer_;
+  const std::vector<std::string>& direct_clients_;
+  Peer peer_;
   bool has_received_ = false;
   std::vector<std::byte> backlog_;
   size_t consumed_backlog_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t queued_bytes_ = 0;
-  // `queued_bytes_` at the first call of is_peer_gone after the peer's close.
-  std::optional<uint64_t> queued_bytes_at_peer_close_;
   bool is_input_paused_ = false;
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
-  bool has_peer_closed_ = false;
-  bool is_aborted_ = false;
-  bool has_probe_timed_out_ = false;
 };
 
 // Fills a fixed-size destination from input that arrives in pieces.

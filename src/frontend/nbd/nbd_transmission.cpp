@@ -103,7 +103,8 @@ void NbdTransmission::release_sent_replies() {
 
 void NbdTransmission::handle_close() {
   queue_.stop();
-  negotiated_.handle->leave_session(ConnectionEnd::kBreak);
+  // The client has sent its disconnect command, even if it has not awaited the replies.
+  if (state_ != State::kDraining) negotiated_.handle->handle_close();
 }
 
 bool NbdTransmission::consume_message(ByteSpan& input) {
@@ -123,7 +124,7 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
     queue_.push({header_, std::exchange(payload_, {})});
     if (may_be_due) execute_due_commands();
   } else if (state_ == State::kDisconnecting && queue_.is_empty()) {
-    disconnect();
+    stop_input();
   } else {
     return false;
   }
@@ -132,7 +133,6 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
 
 void NbdTransmission::handle_header() {
   state_ = State::kWaitingForMemory;
-  negotiated_.handle->confirm_connection();
   if (header_.magic != nbd::kRequestMagic) {
     socket_.close_with_error(fmt::format("bad request magic {:#x}", header_.magic.value()));
   } else if (header_.command == nbd::kWrite && header_.length_bytes > kMaxNbdPayloadBytes) {
@@ -145,11 +145,20 @@ void NbdTransmission::handle_header() {
   }
 }
 
-void NbdTransmission::disconnect() {
-  negotiated_.handle->leave_session(ConnectionEnd::kDisconnectCommand);
+void NbdTransmission::stop_input() {
+  state_ = State::kDraining;
   socket_.stop_input();
   queue_.stop();
-  if (is_idle()) on_idle_();
+  if (!has_outstanding_requests()) handle_last_request();
+}
+
+void NbdTransmission::handle_last_request() {
+  if (state_ != State::kDraining) return on_idle_();
+  state_ = State::kReleasing;
+  negotiated_.handle->disconnect([this] {
+    state_ = State::kDisconnected;
+    on_idle_();
+  });
 }
 
 void NbdTransmission::schedule_progress_check() {
@@ -169,9 +178,10 @@ void NbdTransmission::check_progress() {
 void NbdTransmission::close_if_abandoned() {
   const bool is_input_blocked = state_ == State::kWaitingForMemory || state_ == State::kReceived;
   if (!is_input_blocked || !socket_.is_accepting_input()) return;
-  if (!socket_.has_peer_closed() && !socket_.has_local_peer_closed()) return;
+  if (!socket_.has_peer_closed()) return;
   // A client that has only stopped sending awaits every reply.
-  const bool has_commands = !is_idle() || !queue_.is_empty() || socket_.get_unsent_bytes() > 0;
+  const bool has_commands =
+      has_outstanding_requests() || !queue_.is_empty() || socket_.get_unsent_bytes() > 0;
   if (has_commands && !socket_.has_peer_hung_up()) {
     socket_.probe_peer();
     return;
@@ -229,7 +239,7 @@ void NbdTransmission::finish_request(RateWindow& window, uint64_t transfer_bytes
   window.transfer_bytes -= transfer_bytes;
   window.stall_duration = {};
   if (std::exchange(is_waiting_for_rate_window_, false)) socket_.resume_input();
-  if (is_idle()) on_idle_();
+  if (!has_outstanding_requests()) handle_last_request();
 }
 
 void NbdTransmission::execute_due_commands() {
@@ -250,11 +260,8 @@ ExecutionStatus NbdTransmission::try_execute_command(NbdCommand& command) {
     return ExecutionStatus::kThrottled;
   }
   nbd::ErrorNumber error = validate_command(header);
-  std::optional<Result<>> access = Result<>();
-  if (error == nbd::kSuccess && command.is_modification()) {
-    access = negotiated_.handle->check_write_access();
-    if (!access) return ExecutionStatus::kBlocked;
-    if (!*access) error = nbd::kNotPermitted;
+  if (error == nbd::kSuccess && command.is_modification() && negotiated_.is_read_only) {
+    error = nbd::kNotPermitted;
   }
   if (const uint64_t part_bytes = error == nbd::kSuccess ? get_part_bytes(command) : 0;
       part_bytes > 0) {
@@ -268,15 +275,13 @@ ExecutionStatus NbdTransmission::try_execute_command(NbdCommand& command) {
   }
   if (error == nbd::kSuccess) {
     send_result(header);
-  } else if (!*access && negotiated_.handle->is_fenced()) {
-    handle_failure(header, access->error());
   } else {
     send_error(
         header, error,
         fmt::format("{}: command={} flags={:#x} offset_bytes={} length_bytes={} size_bytes={}",
-                    *access ? "invalid request" : access->error().message, header.command.value(),
-                    header.flags.value(), header.offset_bytes.value(), header.length_bytes.value(),
-                    negotiated_.size_bytes));
+                    error == nbd::kNotPermitted ? "the export is read-only" : "invalid request",
+                    header.command.value(), header.flags.value(), header.offset_bytes.value(),
+                    header.length_bytes.value(), negotiated_.size_bytes));
   }
   account_for_reply(header);
   return ExecutionStatus::kExecuted;
@@ -311,8 +316,6 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::Reques
       handle_failure(*command, result.error());
     } else if constexpr (std::is_void_v<Value>) {
       send_result(*command);
-    } else if (negotiated_.handle->is_fenced()) {
-      handle_failure(*command, {ErrorCode::kFenced, "another client has taken the volume"});
     } else {
       send_result(*command, std::move(*result));
     }
@@ -397,10 +400,13 @@ void NbdTransmission::handle_failure(const nbd::RequestHeader& command, const Er
       negotiated_.handle->get_volume().get_info().is_closed) {
     // An error reply would reach the guest, whereas a client may reconnect after a close.
     if (socket_.is_open()) ++counters_.aborted_connection_count;
+    negotiated_.handle->abort_connections(error.message);
     return socket_.close_with_error(error.message);
   }
-  send_error(command, error.code == ErrorCode::kNoSpace ? nbd::kNoSpace : nbd::kIoError,
-             error.message);
+  nbd::ErrorNumber number = nbd::kIoError;
+  if (error.code == ErrorCode::kNoSpace) number = nbd::kNoSpace;
+  if (error.code == ErrorCode::kAttachedElsewhere) number = nbd::kNotPermitted;
+  send_error(command, number, error.message);
 }
 
 void NbdTransmission::account_for_reply(const nbd::RequestHeader& command) {

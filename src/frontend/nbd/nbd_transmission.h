@@ -30,11 +30,22 @@ class NbdTransmission {
   void release_sent_replies();
   void handle_close();
   bool is_idle() const {
-    return allocating_window_.request_count + other_window_.request_count == 0;
+    return !has_outstanding_requests() && state_ != State::kDraining && state_ != State::kReleasing;
   }
 
  private:
-  enum class State { kHeader, kWaitingForMemory, kPayload, kReceived, kDisconnecting };
+  enum class State {
+    kHeader,
+    kWaitingForMemory,
+    kPayload,
+    kReceived,
+    // After a disconnect command, the queued commands are submitted, then they finish, and then the
+    // attachment is released. So a client that waits for the close can start its successor at once.
+    kDisconnecting,
+    kDraining,
+    kReleasing,
+    kDisconnected,
+  };
 
   // The commands and parts that have been submitted and have not finished.
   struct RateWindow {
@@ -51,12 +62,16 @@ class NbdTransmission {
 
   bool consume_message(ByteSpan& input);
   void handle_header();
-  void disconnect();
+  void stop_input();
+  bool has_outstanding_requests() const {
+    return allocating_window_.request_count + other_window_.request_count > 0;
+  }
+  void handle_last_request();
   void schedule_progress_check();
   // Repeats while a command is partly received, or a reply is unsent.
   void check_progress();
-  // A socket that is neither read nor written reports no close, so its session would keep the
-  // volume for as long as its next command waits.
+  // A socket that is neither read nor written reports no close, so it would keep its
+  // attachment for as long as its next command waits.
   void close_if_abandoned();
   // Only a close frees the memory of an unread reply or of an incomplete payload.
   void close_if_client_is_stalled();

@@ -33,15 +33,7 @@ class SimulatedConnection::OpenStream final : public Stream {
     return !end_.is_open || end_.pending_error ||
            (sender.arrived_count > 0 && sender.segments[sender.arrived_count - 1].size_bytes == 0);
   }
-  PeerIdentity identify_peer() const override {
-    const std::string& process_id = connection_->client_process_id_;
-    const std::string& id = process_id.empty() ? end_.peer.host.get_name() : process_id;
-    const size_t separator = id.find('>');
-    return {.id = id.substr(separator + 1),
-            .description = id,
-            .is_process = !process_id.empty(),
-            .parent_id = separator == std::string::npos ? "" : id.substr(0, separator)};
-  }
+  Result<PeerIdentity> identify_peer() const override { return connection_->client_identity_; }
   Duration probe_peer() override {
     const bool is_answering =
         end_.peer.is_open && end_.link.block_count == 0 && end_.peer.link.block_count == 0;
@@ -79,7 +71,7 @@ SimulatedConnection::SimulatedConnection(SimulatedNetwork& network, uint64_t num
       queue_(network.queue_),
       number_(number),
       port_(std::move(port)),
-      client_process_id_(client.get_process_id()),
+      client_identity_(client.get_identity()),
       client_(*this, client, server, server_),
       server_(*this, server, client, client_),
       handshake_event_(queue_, nullptr, [this] { attempt_handshake(); }),

@@ -91,7 +91,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   EventQueue& queue_;
   uint64_t number_;
   std::string port_;
-  std::string client_process_id_;
+  Result<PeerIdentity> client_identity_;
   End client_;
   End server_;
   bool is_established_ = false;

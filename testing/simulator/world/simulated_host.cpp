@@ -107,6 +107,31 @@ std::unique_ptr<Stream> SimulatedHost::connect(const std::string& address) {
   return network_.connect(*this, address);
 }
 
+void SimulatedHost::set_process_state(const ProcessId& process, ProcessState state) {
+  process_states_[process] = state;
+  if (state != ProcessState::kEnded) return;
+  while (const auto entry = exit_timers_.extract(process)) {
+    if (const auto timer = entry.mapped().lock()) timer->start(0s);
+  }
+}
+
+ProcessState SimulatedHost::get_process_state(const ProcessId& process) {
+  const auto entry = process_states_.find(process);
+  return entry == process_states_.end() ? ProcessState::kUnknown : entry->second;
+}
+
+std::unique_ptr<ProcessWatch> SimulatedHost::watch_process(const ProcessId& process,
+                                                           const std::function<void()>& on_exit) {
+  struct TimerWatch final : ProcessWatch {
+    std::shared_ptr<Timer> timer;
+  };
+  auto watch = std::make_unique<TimerWatch>();
+  watch->timer = create_timer(on_exit);
+  if (get_process_state(process) == ProcessState::kEnded) watch->timer->start(0s);
+  exit_timers_.emplace(process, watch->timer);
+  return watch;
+}
+
 Result<std::unique_ptr<File>> SimulatedHost::open_file(const std::string& path) {
   return disk_.open_file(path);
 }

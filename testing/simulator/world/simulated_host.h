@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "runtime/runtime.h"
@@ -40,11 +41,11 @@ class SimulatedHost final : public Runtime {
   // As a reboot does. No process may be running.
   void set_clock_back(Duration duration) { reference_clock_ -= duration; }
 
-  // Peers identify the connections that this host opens from now on as those of a local process
-  // with this identifier. If it is empty, they see only the host's name.
-  // "PARENT>CHILD" is a forked process.
-  void set_process_id(std::string id) { process_id_ = std::move(id); }
-  const std::string& get_process_id() const { return process_id_; }
+  // What peers learn about the connections that this host opens from now on.
+  void set_identity(Result<PeerIdentity> identity) { identity_ = std::move(identity); }
+  const Result<PeerIdentity>& get_identity() const { return identity_; }
+  // What this host observes of a process. The default is kUnknown.
+  void set_process_state(const ProcessId& process, ProcessState state);
   const SimulatedNetwork& get_network() const { return network_; }
 
   MonotonicTime get_time() override;
@@ -56,6 +57,9 @@ class SimulatedHost final : public Runtime {
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler on_accept) override;
   std::unique_ptr<Stream> connect(const std::string& address) override;
+  ProcessState get_process_state(const ProcessId& process) override;
+  std::unique_ptr<ProcessWatch> watch_process(const ProcessId& process,
+                                              const std::function<void()>& on_exit) override;
   Result<std::unique_ptr<File>> open_file(const std::string& path) override;
   Result<> rename_file(const std::string& old_path, const std::string& new_path) override;
 
@@ -67,7 +71,9 @@ class SimulatedHost final : public Runtime {
   EventQueue& queue_;
   SimulatedNetwork& network_;
   std::string name_;
-  std::string process_id_;
+  Result<PeerIdentity> identity_ = PeerIdentity{.description = name_};
+  std::map<ProcessId, ProcessState> process_states_;
+  std::multimap<ProcessId, std::weak_ptr<Timer>> exit_timers_;
   size_t index_;
   EventQueue::Group group_;
   SimulatedDisk disk_;

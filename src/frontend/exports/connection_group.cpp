@@ -1,0 +1,97 @@
+#include "frontend/exports/connection_group.h"
+
+#include "common/check.h"
+#include "common/seeded_bug.h"
+
+namespace buddy {
+
+using State = ConnectionGroup::State;
+
+ConnectionGroupTable::ConnectionGroupTable(Runtime& runtime, MarkerTable& markers,
+                                           std::function<void()> on_group_ended)
+    : runtime_(runtime), markers_(markers), on_group_ended_(std::move(on_group_ended)) {}
+
+ConnectionGroupTable::GroupList ConnectionGroupTable::list_groups(const OpenVolume& volume) const {
+  const auto entry = groups_.find(&volume);
+  return entry == groups_.end() ? GroupList() : entry->second;
+}
+
+std::shared_ptr<ConnectionGroup> ConnectionGroupTable::add_group(ConnectionGroup group) {
+  CHECK(group.state == State::kOpening);
+  CHECK_EQ(group.marker != nullptr, group.name.needs_marker());
+  if (OpenVolume* volume = group.volume.get()) {
+    volume->set_reconnect_handler([this, volume, name = group.name.path] {
+      for (const auto& other : list_groups(*volume)) {
+        close_connections(*other, fmt::format("volume '{}' asks its clients to reconnect", name));
+      }
+    });
+  }
+  GroupList& groups = groups_[group.volume.get()];
+  return groups.emplace_back(std::make_shared<ConnectionGroup>(std::move(group)));
+}
+
+void ConnectionGroupTable::finish_group(const std::shared_ptr<ConnectionGroup>& group) {
+  CHECK(group->state == State::kOpening || group->state == State::kOpen);
+  CHECK(group->connections.empty());
+  if (!group->attachment || (group->is_broken && !is_bug_seeded("close_releases_attachment"))) {
+    return remove_group(*group);
+  }
+  group->state = State::kReleasing;
+  proto::AttachmentChange change;
+  change.mutable_release()->set_generation(group->attachment->generation());
+  group->release = std::make_unique<RetriedChange>(
+      runtime_, std::bind_front(&OpenVolume::change_attachments, group->volume.get(), change),
+      [this, releasing = group.get()] { remove_group(*releasing); });
+}
+
+void ConnectionGroupTable::close_connections(const ConnectionGroup& group,
+                                             std::string_view reason) {
+  for (PeerConnection* connection : std::vector(group.connections)) {
+    connection->close_with_error(reason);
+  }
+}
+
+void ConnectionGroupTable::remove_group(ConnectionGroup& group) {
+  group.state = State::kEnded;
+  group.release.reset();
+  // The primary keeps an attachment that was resumed.
+  const bool was_resumed = group.attachment && group.attachment->was_resumed();
+  if (group.marker != nullptr) markers_.end_use(group.marker, group.is_broken || was_resumed);
+  const std::function<void()> on_ended = std::exchange(group.on_ended, nullptr);
+  const auto entry = groups_.find(group.volume.get());
+  std::erase_if(entry->second, [&](const auto& other) { return other.get() == &group; });
+  if (entry->second.empty()) groups_.erase(entry);
+  if (on_ended) on_ended();
+  on_group_ended_();
+}
+
+ExportHandle::ExportHandle(Runtime& runtime, ConnectionGroupTable& groups,
+                           std::shared_ptr<ConnectionGroup> group, PeerConnection& connection)
+    : runtime_(runtime), groups_(groups), group_(std::move(group)), connection_(connection) {
+  CHECK(group_->state == State::kOpen);
+  CHECK(group_->connections.empty() || group_->process.has_value());
+  group_->connections.push_back(&connection_);
+}
+
+bool ExportHandle::may_abort_connection() const {
+  // An unidentified client survives only one break, and nbd-client's process has exited.
+  if (!group_->process) return !group_->name.needs_marker();
+  return runtime_.get_process_state(*group_->process) == ProcessState::kRunning;
+}
+
+void ExportHandle::disconnect(const std::function<void()>& on_released) {
+  if (std::erase(group_->connections, &connection_) == 0 || !group_->connections.empty()) {
+    return on_released();
+  }
+  if (is_bug_seeded("last_disconnect_releases_attachment")) group_->is_broken = false;
+  group_->on_ended = lifetime_.guard(on_released);
+  groups_.finish_group(group_);
+}
+
+void ExportHandle::handle_close() {
+  if (std::erase(group_->connections, &connection_) == 0) return;
+  group_->is_broken = true;
+  if (group_->connections.empty()) groups_.finish_group(group_);
+}
+
+}  // namespace buddy

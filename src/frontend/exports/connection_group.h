@@ -1,0 +1,102 @@
+#pragma once
+
+// The connections that share one generation of an attachment (rules A3, B4 and B7). Only an
+// identified process has more than one. A reader without an attachment is a group of its own.
+
+#include <map>
+#include <memory>
+
+#include "frontend/exports/export_name.h"
+#include "frontend/exports/marker_table.h"
+#include "frontend/exports/peer.h"
+
+namespace buddy {
+
+struct ConnectionGroup {
+  enum class State {
+    kOpening,  // Its marker is being synced, or the primary has not answered.
+    kOpen,
+    // Every connection has sent a disconnect command, and the primary is being told.
+    kReleasing,
+    kEnded,
+  };
+
+  State state = State::kOpening;
+  ExportName name;
+  std::optional<ProcessId> process;
+  std::shared_ptr<OpenVolume> volume;           // Null for a snapshot.
+  std::shared_ptr<MarkerTable::Marker> marker;  // Null unless the name needs one.
+  // These two are set from kOpen on.
+  std::shared_ptr<AttachedVolume> data;
+  std::optional<proto::Attachment> attachment;
+
+  // Those that may submit further requests, or whose requests precede a release.
+  std::vector<PeerConnection*> connections;
+  // A connection has ended without a disconnect command, so its client may return.
+  bool is_broken = false;
+  std::unique_ptr<RetriedChange> release;  // Only in kReleasing.
+  std::function<void()> on_ended;
+};
+
+class ConnectionGroupTable {
+ public:
+  using GroupList = std::vector<std::shared_ptr<ConnectionGroup>>;
+
+  // `on_group_ended` must not destroy the table.
+  ConnectionGroupTable(Runtime& runtime, MarkerTable& markers,
+                       std::function<void()> on_group_ended);
+
+  bool is_empty() const { return groups_.empty(); }
+  GroupList list_groups(const OpenVolume& volume) const;
+
+  // `group` is in kOpening.
+  std::shared_ptr<ConnectionGroup> add_group(ConnectionGroup group);
+  // The group has no connection left. Releases its attachment unless it is broken.
+  void finish_group(const std::shared_ptr<ConnectionGroup>& group);
+
+  static void close_connections(const ConnectionGroup& group, std::string_view reason);
+
+ private:
+  void remove_group(ConnectionGroup& group);
+
+  Runtime& runtime_;
+  MarkerTable& markers_;
+  const std::function<void()> on_group_ended_;
+  std::map<const OpenVolume*, GroupList> groups_;
+};
+
+// One connection's membership of a group.
+class ExportHandle {
+ public:
+  // `group` is in kOpen, and `connection` outlives the handle.
+  ExportHandle(Runtime& runtime, ConnectionGroupTable& groups,
+               std::shared_ptr<ConnectionGroup> group, PeerConnection& connection);
+  ExportHandle(const ExportHandle&) = delete;
+  ExportHandle& operator=(const ExportHandle&) = delete;
+  ~ExportHandle() { handle_close(); }
+
+  AttachedVolume& get_volume() const { return *group_->data; }
+  // Whether the client can continue after the gateway has closed this connection.
+  bool may_abort_connection() const;
+
+  // The client has sent a disconnect command and its requests have finished, or it has never
+  // learned of this open. Runs `on_released`, possibly inside this call, once another client may
+  // take over, unless the handle has been destroyed.
+  void disconnect(const std::function<void()>& on_released = [] {});
+  // The connection has closed. Does nothing after disconnect.
+  void handle_close();
+  // A request has failed, and may still take effect. Its client may repeat it only in a new
+  // generation, so this closes every connection of the group.
+  void abort_connections(std::string_view reason) const {
+    ConnectionGroupTable::close_connections(*group_, reason);
+  }
+
+ private:
+  Runtime& runtime_;
+  ConnectionGroupTable& groups_;
+  const std::shared_ptr<ConnectionGroup> group_;
+  PeerConnection& connection_;
+  Lifetime lifetime_;
+};
+
+}  // namespace buddy

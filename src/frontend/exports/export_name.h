@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/identifiers.h"
+#include "common/result.h"
+
+namespace buddy {
+
+struct ExportName {
+  enum class Kind {
+    kBare,            // VOLUME
+    kReadOnly,        // VOLUME+ro
+    kEndpoint,        // VOLUME+VOLUME_ID-TOKEN
+    kFormerTag,       // VOLUME+TAG, of a session that an upgrade has converted to a token.
+    kSnapshot,        // VOLUME@NAME
+    kPinnedSnapshot,  // VOLUME@NAME+SNAPSHOT_ID
+  };
+
+  bool has_token() const { return kind == Kind::kEndpoint || kind == Kind::kFormerTag; }
+  bool is_snapshot() const { return kind == Kind::kSnapshot || kind == Kind::kPinnedSnapshot; }
+  // Whether the name may mean other data after a reconnect.
+  bool needs_marker() const { return !has_token() && kind != Kind::kPinnedSnapshot; }
+  // Requires needs_marker().
+  std::string get_marker_name() const { return kind == Kind::kReadOnly ? path + "+ro" : path; }
+
+  Kind kind = Kind::kBare;
+  std::string path;  // VOLUME or VOLUME@NAME.
+  std::string token;
+  VolumeId volume{};         // Of kEndpoint.
+  uint64_t snapshot_id = 0;  // Of kPinnedSnapshot.
+};
+
+// VOLUME or VOLUME@NAME.
+std::string get_export_path(const std::string& text);
+// VOLUME.
+std::string get_volume_name(const std::string& text);
+
+// No error repeats a token.
+Result<ExportName> parse_export_name(const std::string& text);
+
+}  // namespace buddy

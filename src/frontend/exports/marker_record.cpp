@@ -1,0 +1,57 @@
+#include "frontend/exports/marker_record.h"
+
+namespace buddy {
+namespace {
+
+// The export's name follows.
+struct StoredMarker {
+  uint16_t has_process = 0;
+  uint16_t is_revoked = 0;
+  uint32_t boot_hash = 0;
+  uint32_t pid_namespace = 0;
+  uint32_t pid = 0;
+  uint64_t start_ticks = 0;
+  ExportIdentity identity;
+  UnlockState last_check;
+};
+static_assert(sizeof(StoredMarker) == 80);
+
+}  // namespace
+
+ExportIdentity get_export_identity(const VolumeInfo& info, const proto::AttachmentTable& table) {
+  return {info.cluster_id, info.id, table.rollback_count()};
+}
+
+ExportIdentity get_export_identity(const std::string& path, const SnapshotInfo& info) {
+  const auto entry = info.snapshot_ids.find(path.substr(path.find('@') + 1));
+  return {entry == info.snapshot_ids.end() ? 0 : entry->second, info.volume, info.sequence};
+}
+
+std::string encode_marker(const MarkerRecord& record) {
+  const ProcessId process = record.process.value_or(ProcessId());
+  const StoredMarker stored{.has_process = static_cast<uint16_t>(record.process.has_value()),
+                            .is_revoked = static_cast<uint16_t>(record.is_revoked),
+                            .boot_hash = process.boot_hash,
+                            .pid_namespace = process.pid_namespace,
+                            .pid = process.pid,
+                            .start_ticks = process.start_ticks,
+                            .identity = record.identity,
+                            .last_check = record.last_check};
+  return std::string(reinterpret_cast<const char*>(&stored), sizeof(stored)) + record.export_name;
+}
+
+std::optional<MarkerRecord> decode_marker(std::string_view encoded) {
+  ByteSpan bytes = std::as_bytes(std::span(encoded));
+  StoredMarker stored;
+  if (!consume_struct(bytes, stored)) return std::nullopt;
+  MarkerRecord record{.export_name = std::string(encoded.substr(sizeof(stored))),
+                      .identity = stored.identity,
+                      .last_check = stored.last_check,
+                      .is_revoked = stored.is_revoked != 0};
+  if (stored.has_process != 0) {
+    record.process = {stored.boot_hash, stored.pid_namespace, stored.pid, stored.start_ticks};
+  }
+  return record;
+}
+
+}  // namespace buddy

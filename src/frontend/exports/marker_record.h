@@ -1,0 +1,50 @@
+#pragma once
+
+// What a gateway stores about the clients of an export name without a token.
+
+#include <optional>
+#include <string>
+
+#include "client/snapshot_client.h"
+
+namespace buddy {
+
+// What an export name means. A field that a converted session lacks is 0, and matches any value.
+struct ExportIdentity {
+  bool operator==(const ExportIdentity&) const = default;
+  // `current` has all fields.
+  bool matches(const ExportIdentity& current) const {
+    return (random_id == 0 || random_id == current.random_id) && volume == current.volume &&
+           version == current.version;
+  }
+
+  uint64_t random_id = 0;  // Of a volume's cluster, or of a snapshot.
+  VolumeId volume{};
+  uint64_t version = 0;  // A volume's rollback_count, or a snapshot's sequence.
+};
+
+ExportIdentity get_export_identity(const VolumeInfo& info, const proto::AttachmentTable& table);
+ExportIdentity get_export_identity(const std::string& path, const SnapshotInfo& info);
+
+// An observation of the volume that an export name starts with.
+struct UnlockState {
+  ExportIdentity identity;  // The volume 0 means that there has been none.
+  uint64_t unlock_count = 0;
+};
+
+struct MarkerRecord {
+  std::string export_name;
+  // Empty for the one marker of all unidentified peers.
+  std::optional<ProcessId> process;
+  // What the name meant when the client opened it.
+  ExportIdentity identity;
+  // Only an `unlock` after this observation voids the marker.
+  UnlockState last_check;
+  // The marker refuses its client whatever the name means. Only an upgrade sets this.
+  bool is_revoked = false;
+};
+
+std::string encode_marker(const MarkerRecord& record);
+std::optional<MarkerRecord> decode_marker(std::string_view encoded);
+
+}  // namespace buddy

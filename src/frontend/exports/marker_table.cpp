@@ -1,0 +1,224 @@
+#include "frontend/exports/marker_table.h"
+
+#include "common/check.h"
+#include "common/seeded_bug.h"
+#include "frontend/exports/export_name.h"
+#include "frontend/exports/peer.h"
+
+namespace buddy {
+namespace {
+
+using State = MarkerTable::Marker::State;
+
+constexpr Duration kVerifyInterval = 10s;
+
+bool is_obsolete(const MarkerRecord& record, const ExportIdentity& identity) {
+  return record.is_revoked || !record.identity.matches(identity);
+}
+
+// An unidentified peer may be any client, and any peer may have been unidentified before.
+bool may_be_client(const MarkerRecord& record, const std::optional<ProcessId>& process) {
+  if (is_bug_seeded("marker_is_ignored")) return false;
+  if (is_bug_seeded("process_marker_is_ignored")) return !record.process;
+  if (is_bug_seeded("marker_refuses_all_processes")) return true;
+  if (is_bug_seeded("marker_needs_same_identity")) return record.process == process;
+  return !record.process || !process || record.process == process;
+}
+
+// Whether an operator has declared the marker's client stopped. That says nothing about a process
+// that was not fenced then, such as one that a later rollback has fenced.
+bool has_later_unlock(const MarkerRecord& record, const UnlockState& current) {
+  const ExportIdentity& checked = record.last_check.identity;
+  if (checked.volume == VolumeId{} || checked.random_id != current.identity.random_id) return false;
+  if (checked.volume != current.identity.volume) {
+    return checked.volume < current.identity.volume && current.unlock_count != 0;
+  }
+  return current.unlock_count > record.last_check.unlock_count &&
+         (!record.process || checked.version == current.identity.version);
+}
+
+}  // namespace
+
+MarkerTable::MarkerTable(Runtime& runtime, Client& client)
+    : runtime_(runtime), client_(client), verify_timer_(runtime.create_timer([this] {
+        verify_timer_->start(kVerifyInterval);
+        verify_file();
+      })) {}
+
+Result<> MarkerTable::open_file(const std::string& path) {
+  auto file = SlotFile::open(runtime_, path, [this](const Result<SlotFile::RecordMap>& records) {
+    load_result_ = load_markers(records);
+    if (*load_result_) return verify_timer_->start(kVerifyInterval);
+    std::string& message = load_result_->error().message;
+    message += "; stop this gateway's clients that have no token, delete the file and restart it";
+    log_event(LogLevel::kError, "marker_file_unreadable", "error={:?}", message);
+  });
+  if (!file) {
+    return make_error(file.error().code,
+                      "cannot keep the markers: {}; gateway.state_directory must be writable, and "
+                      "gateways that share it need different values of gateway.name",
+                      file.error().message);
+  }
+  file_ = std::move(*file);
+  return {};
+}
+
+Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
+  RETURN_IF_ERROR(records);
+  if (is_bug_seeded("restart_forgets_markers")) return {};
+  for (const auto& [slot, encoded] : *records) {
+    const std::optional<MarkerRecord> record = decode_marker(encoded);
+    if (!record) return make_error(ErrorCode::kDamaged, "marker {} is incomplete", slot);
+    std::shared_ptr<Marker>& marker = markers_[{record->export_name, record->process}];
+    // A power loss has kept an older marker's slot, but not its deletion. Each must still refuse.
+    if (marker != nullptr) {
+      marker->record.is_revoked |=
+          record->is_revoked || record->identity != marker->record.identity;
+      marker->record.last_check = {};
+      file_->store_record(marker->slot, encode_marker(marker->record));
+      file_->call_when_durable([this, slot = slot](const Result<>&) { file_->free_slot(slot); });
+      continue;
+    }
+    marker = std::make_shared<Marker>(
+        Marker{.record = *record, .slot = slot, .may_client_return = true});
+    await_exit(*marker);
+  }
+  return {};
+}
+
+Result<> MarkerTable::check_peer(const std::string& name, const std::optional<ProcessId>& process,
+                                 const ExportIdentity& identity) const {
+  for (const auto& marker : list_markers(name)) {
+    const MarkerRecord& record = marker->record;
+    if (!is_obsolete(record, identity) || !may_be_client(record, process)) continue;
+    if (record.process != process && has_exited(*marker)) continue;
+    const std::string volume_name = get_volume_name(name);
+    return make_error(
+        ErrorCode::kFenced,
+        "{} opened {:?} before it was {}, and must not continue with other data; {}, or stop that "
+        "client and run `buddy volume unlock {} --force`",
+        process && record.process ? "this process" : "this client may be one that", name,
+        record.is_revoked ? "taken from it" : "rolled back, or deleted and created again",
+        name.starts_with(volume_name + '@')
+            ? "open VOLUME@NAME+SNAPSHOT_ID"
+            : fmt::format("open the URI of `buddy volume attach {} --name NAME`", volume_name),
+        volume_name);
+  }
+  return {};
+}
+
+void MarkerTable::apply_unlocks(const std::string& name, const ExportIdentity& identity,
+                                const UnlockState& current) {
+  for (const auto& marker : list_markers(name)) {
+    const MarkerRecord& record = marker->record;
+    if (has_later_unlock(record, current) && (!record.process || is_obsolete(record, identity))) {
+      marker->may_client_return = false;
+      if (marker->state != State::kInUse || is_obsolete(record, identity)) {
+        remove_marker(*marker);
+        continue;
+      }
+    }
+    record_check(*marker, current);
+  }
+}
+
+bool MarkerTable::has_exited(const std::string& name, const ProcessId& process) const {
+  if (is_bug_seeded("exit_needs_no_proof")) return true;
+  const ProcessState state = runtime_.get_process_state(process);
+  return state == ProcessState::kEnded ||
+         (state == ProcessState::kOtherBoot && markers_.contains({name, process}));
+}
+
+std::shared_ptr<MarkerTable::Marker> MarkerTable::begin_use(const MarkerRecord& record) {
+  std::shared_ptr<Marker>& marker = markers_[{record.export_name, record.process}];
+  if (marker == nullptr) marker = std::make_shared<Marker>(Marker{.slot = file_->allocate_slot()});
+  marker->record = record;
+  marker->state = State::kInUse;
+  ++marker->use_count;
+  marker->exit_watch.reset();
+  marker->exit_report.reset();
+  file_->store_record(marker->slot, encode_marker(record));
+  return marker;
+}
+
+void MarkerTable::end_use(const std::shared_ptr<Marker>& marker, bool may_client_return) {
+  if (marker->state == State::kRemoved) return;
+  CHECK(marker->state == State::kInUse);
+  marker->may_client_return |= may_client_return;
+  if (--marker->use_count > 0) return;
+  if (!marker->may_client_return) return remove_marker(*marker);
+  await_exit(*marker);
+}
+
+void MarkerTable::record_check(Marker& marker, const UnlockState& current) {
+  if (marker.state == State::kRemoved) return;
+  marker.record.last_check = current;
+  file_->store_record(marker.slot, encode_marker(marker.record));
+}
+
+void MarkerTable::call_when_durable(SlotFile::Callback callback) {
+  if (is_loading() || !get_load_result()) return callback({});
+  file_->call_when_durable(std::move(callback));
+}
+
+void MarkerTable::verify_file() {
+  if (!markers_.empty()) file_->verify_file();
+}
+
+std::vector<std::shared_ptr<MarkerTable::Marker>> MarkerTable::list_markers(
+    const std::string& name) const {
+  std::vector<std::shared_ptr<Marker>> markers;
+  for (auto entry = markers_.lower_bound({name, std::nullopt});
+       entry != markers_.end() && entry->first.first == name; ++entry) {
+    markers.push_back(entry->second);
+  }
+  return markers;
+}
+
+bool MarkerTable::has_exited(const Marker& marker) const {
+  return marker.record.process && has_exited(marker.record.export_name, *marker.record.process);
+}
+
+void MarkerTable::await_exit(Marker& marker) {
+  CHECK_EQ(marker.use_count, 0U);
+  marker.state = State::kDisconnected;
+  marker.exit_watch.reset();
+  const MarkerRecord& record = marker.record;
+  if (!record.process) return;
+  if (!has_exited(marker)) {
+    marker.exit_watch =
+        runtime_.watch_process(*record.process, [this, &marker] { await_exit(marker); });
+    return;
+  }
+  // Only a bare name has attachments.
+  if (record.export_name != get_volume_name(record.export_name)) return remove_marker(marker);
+  marker.state = State::kExited;
+  marker.exit_report = std::make_unique<RetriedChange>(
+      runtime_, std::bind_front(&MarkerTable::report_exit, this, record),
+      [this, &marker] { remove_marker(marker); });
+}
+
+void MarkerTable::report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback) {
+  proto::AttachmentChange change;
+  *change.mutable_report_exit()->mutable_process() = encode_process(record.process.value());
+  // If the name means another volume by now, that one does not know the process.
+  client_.open_volume(record.export_name, [=, this](const auto& volume) {
+    if (!volume) return callback(tl::unexpected(volume.error()));
+    const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), *volume);
+    (*volume)->change_attachments(change, [=, this](const auto& result) {
+      callback(result);
+      reporting_volumes_.erase(entry);
+    });
+  });
+}
+
+void MarkerTable::remove_marker(Marker& marker) {
+  CHECK(marker.state != State::kRemoved);
+  marker.state = State::kRemoved;
+  marker.exit_watch.reset();
+  marker.exit_report.reset();
+  file_->free_slot(marker.slot);
+  markers_.erase({marker.record.export_name, marker.record.process});
+}
+
+}  // namespace buddy

@@ -1,0 +1,88 @@
+#pragma once
+
+// Rule B8. A client reconnects by name alone, so a marker remembers what the name meant for as long
+// as its client may return. A process's marker also makes the gateway report that process's exit,
+// even after a restart or a reboot.
+//
+// A marker is durable before its client's attachment exists, and is deleted after it.
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "frontend/exports/marker_record.h"
+#include "frontend/exports/retried_change.h"
+#include "runtime/slot_file.h"
+
+namespace buddy {
+
+class MarkerTable {
+ public:
+  struct Marker {
+    enum class State {
+      kInUse,         // use_count is above 0.
+      kDisconnected,  // Its client may return.
+      kExited,        // Its process has exited, and the volume is being told.
+      kRemoved,
+    };
+
+    MarkerRecord record;
+    size_t slot = 0;
+    State state = State::kInUse;
+    size_t use_count = 0;
+    // A connection has ended without proof that its client has, so the marker outlasts its uses.
+    bool may_client_return = false;
+    std::unique_ptr<ProcessWatch> exit_watch;    // Only in kDisconnected.
+    std::unique_ptr<RetriedChange> exit_report;  // Only in kExited.
+  };
+
+  MarkerTable(Runtime& runtime, Client& client);
+
+  // Starts to load the file. Call no other method while is_loading().
+  Result<> open_file(const std::string& path);
+  bool is_loading() const { return !load_result_; }
+  // After a failure, the markers are unknown, so no name that needs one may be opened.
+  const Result<>& get_load_result() const { return load_result_.value(); }
+
+  // Fails if a peer with `process`, or an unidentified one, may be the client of a marker for
+  // which the name has meant something other than `identity`.
+  Result<> check_peer(const std::string& name, const std::optional<ProcessId>& process,
+                      const ExportIdentity& identity) const;
+  // Voids the markers of the name that an `unlock` has provably followed, and records `current` in
+  // the others. Call it before check_peer.
+  void apply_unlocks(const std::string& name, const ExportIdentity& identity,
+                     const UnlockState& current);
+  // Whether the process has provably exited. Only its marker proves that for an earlier boot.
+  bool has_exited(const std::string& name, const ProcessId& process) const;
+
+  // Requires that check_peer succeeds. Call end_use for the result.
+  std::shared_ptr<Marker> begin_use(const MarkerRecord& record);
+  void end_use(const std::shared_ptr<Marker>& marker, bool may_client_return);
+  // For a marker in use: no `unlock` up to this observation concerns its client.
+  void record_check(Marker& marker, const UnlockState& current);
+
+  // As in SlotFile.
+  void call_when_durable(SlotFile::Callback callback);
+  void verify_file();
+
+ private:
+  using Key = std::pair<std::string, std::optional<ProcessId>>;
+
+  Result<> load_markers(const Result<SlotFile::RecordMap>& records);
+  std::vector<std::shared_ptr<Marker>> list_markers(const std::string& name) const;
+  bool has_exited(const Marker& marker) const;
+  void await_exit(Marker& marker);
+  void report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback);
+  void remove_marker(Marker& marker);
+
+  Runtime& runtime_;
+  Client& client_;
+  std::unique_ptr<SlotFile> file_;
+  std::optional<Result<>> load_result_;
+  std::map<Key, std::shared_ptr<Marker>> markers_;
+  // Those that have the report of an exit in flight.
+  std::list<std::shared_ptr<OpenVolume>> reporting_volumes_;
+  const std::unique_ptr<Timer> verify_timer_;
+};
+
+}  // namespace buddy
