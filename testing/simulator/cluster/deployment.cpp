@@ -90,12 +90,9 @@ void Deployment::add_gateways() {
   for (uint32_t index = 0; index < options_.gateway_count; ++index) {
     const std::string name = fmt::format("gateway-{}", index);
     addresses.push_back(fmt::format("{}:{}", name, kNbdPort));
-    gateways_
-        .emplace_back(world_, name,
-                      GatewayOptions{.client = client_options_,
-                                     .listen_addresses = {addresses.back()},
-                                     .is_attach_forced = index == 0 && options_.is_gateway_forced})
-        .start();
+    GatewayOptions options{.client = client_options_, .listen_addresses = {addresses.back()}};
+    options.client.gateway_name = name;
+    gateways_.emplace_back(world_, name, options).start();
   }
   for (uint32_t index = 0; index < options_.gateway_count; ++index) {
     clients_

@@ -150,9 +150,6 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void connect() {
-    host_.set_process_id(proxy_ == Proxy::kForking
-                             ? fmt::format("proxy>{}", host_.generate_random() % kProxyChildCount)
-                             : process_id_);
     connection_ = std::make_unique<NbdClientConnection>(
         host_.connect(address_), export_name_,
         NbdClientConnection::Handlers{
@@ -332,10 +329,14 @@ class NbdGuest final : public Client {
   void open_volume(const std::string&, Callback<std::shared_ptr<OpenVolume>>) override {
     fail_unsupported();
   }
-  void control_attachment(const std::string&, const AttachmentCommand&,
-                          Callback<AttachmentStatus>) override {
+  void change_attachments(const std::string&, proto::AttachmentChange,
+                          Callback<proto::AttachmentResult>) override {
     fail_unsupported();
   }
+  void reserve_volume(const std::string&, bool, Callback<VolumeReservation>) override {
+    fail_unsupported();
+  }
+  void request_reconnect(const std::string&, Callback<void>) override { fail_unsupported(); }
   void look_up_volume(const std::string&, Callback<VolumeInfo>) override { fail_unsupported(); }
   void list_volumes(Callback<std::vector<std::string>>) override { fail_unsupported(); }
   void collect_metrics(MetricList&) const override {}

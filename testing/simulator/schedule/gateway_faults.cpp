@@ -34,9 +34,7 @@ FaultRepair pause_gateway(const FaultTarget& target) {
 
 FaultRepair request_reconnect(const FaultTarget& target) {
   if (const Volume* volume = select_volume(target)) {
-    target.cluster.get_control_client().control_attachment(
-        volume->name, {AttachmentCommand::Kind::kRequestReconnect},
-        [](const Result<AttachmentStatus>&) {});
+    target.cluster.get_control_client().request_reconnect(volume->name, [](const Result<>&) {});
   }
   return {};
 }
