@@ -96,6 +96,8 @@ def test_debian_package_runs_a_generated_deployment(scratch_directory):
     run_tool("dpkg-deb", "--extract", package, root)
     assert (root / "usr/share/man/man1/buddy-volume-create.1").is_file()
     assert (root / "usr/share/bash-completion/completions/buddy.bash").is_file()
+    run_tool(root / "usr/share/doc/buddy/examples/incremental_backup.py", "--help")
+    assert "python3-libnbd" in run_tool("dpkg-deb", "--field", package, "Recommends")
 
     def run_installed(*arguments, **options):
         return run_buddy(*arguments, executable=root / "usr/bin/buddy",
