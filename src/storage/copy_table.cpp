@@ -65,16 +65,6 @@ uint64_t count_tombstone_pages(const Shard& shard) {
 
 }  // namespace
 
-void Copy::update_stored_bytes() {
-  const bool has_runs = !frozen.is_reset() && !active.is_reset();
-  const uint64_t snapshot_blocks =
-      snapshot_block_count + (state.snapshots.empty() ? 0 : tombstone_block_count);
-  state.snapshot_bytes = has_runs ? snapshot_blocks * kBlockBytes : 0;
-  uint64_t block_count = has_runs ? data_block_count + tombstone_block_count : 0;
-  block_count = active.is_reset() ? 0 : block_count + frozen.get_block_count();
-  state.stored_bytes = (block_count + active.get_block_count()) * kBlockBytes;
-}
-
 Change make_change(OperationCode code, VolumeId volume, uint64_t first, uint64_t second,
                    uint64_t third) {
   return {{.code = code, .volume = volume, .arguments = {first, second, third}}};
@@ -162,6 +152,12 @@ std::vector<VolumeId> CopyTable::list_volumes() const {
   return volumes;
 }
 
+std::optional<VolumeId> CopyTable::find_next_volume(VolumeId first) const {
+  const auto found = std::find_if(copies_.lower_bound(first), copies_.end(),
+                                  [](const auto& entry) { return entry.second.state.exists; });
+  return found == copies_.end() ? std::nullopt : std::optional(found->first);
+}
+
 const CopyState* CopyTable::find_state(VolumeId volume) const {
   if (const Copy* copy = find_copy(volume)) return &copy->state;
   return release_floor_.promise == Epoch{} ? nullptr : &release_floor_;
@@ -177,7 +173,7 @@ void CopyTable::erase_old_releases() {
   releases.resize(subtract_saturating(releases.size(), kKeptReleaseCount));
   for (const auto& [number, volume] : releases) {
     release_floor_.promise = std::max(release_floor_.promise, number);
-    copies_.erase(volume);
+    used_bytes_ -= copies_.extract(volume).mapped().used_bytes;
   }
 }
 
@@ -201,7 +197,7 @@ bool CopyTable::apply_operation(const Operation& operation, std::span<const Bloc
       if (is_new) copy.state.promise = release_floor_.promise;
       if (!std::exchange(copy.state.exists, true)) ++copy_count_;
       const bool is_applied = apply_to_copy(copy, operation, blocks, std::move(data));
-      copy.update_stored_bytes();
+      update_stored_bytes(copy);
       return is_applied;
   }
 }
@@ -346,7 +342,7 @@ void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
     }
     state.tail.pop_front();
   }
-  copy.update_stored_bytes();
+  update_stored_bytes(copy);
 }
 
 void CopyTable::put_block(Copy& copy, uint64_t block, BlockEntry entry) {
@@ -370,6 +366,19 @@ void CopyTable::release_copy(Copy& copy, Epoch number) {
   --copy_count_;
   copy.tail_blocks.clear();
   copy.active.reset_copy();
+}
+
+void CopyTable::update_stored_bytes(Copy& copy) {
+  CopyState& state = copy.state;
+  const bool has_runs = !copy.frozen.is_reset() && !copy.active.is_reset();
+  const uint64_t snapshot_blocks =
+      copy.snapshot_block_count + (state.snapshots.empty() ? 0 : copy.tombstone_block_count);
+  state.snapshot_bytes = has_runs ? snapshot_blocks * kBlockBytes : 0;
+  uint64_t block_count = has_runs ? copy.data_block_count + copy.tombstone_block_count : 0;
+  block_count = copy.active.is_reset() ? 0 : block_count + copy.frozen.get_block_count();
+  state.stored_bytes = (block_count + copy.active.get_block_count()) * kBlockBytes;
+  used_bytes_ -= std::exchange(copy.used_bytes, state.stored_bytes + state.tail_bytes);
+  used_bytes_ += copy.used_bytes;
 }
 
 void CopyTable::freeze_state(Manifest& manifest) {
@@ -421,7 +430,7 @@ void CopyTable::install_indexes(std::map<VolumeId, Shards> indexes) {
     }
     copy.shards = std::make_shared<const Shards>(std::move(shards));
     copy.frozen = {};
-    copy.update_stored_bytes();
+    update_stored_bytes(copy);
   }
 }
 

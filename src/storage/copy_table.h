@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include <boost/container/small_vector.hpp>
 
@@ -25,8 +26,8 @@ struct Copy {
   uint64_t data_block_count = 0;
   uint64_t snapshot_block_count = 0;
   uint64_t tombstone_block_count = 0;  // The index blocks that tombstones occupy.
-
-  void update_stored_bytes();
+  // This copy's part of CopyTable::get_used_bytes.
+  uint64_t used_bytes = 0;
 };
 
 // An operation with its data blocks in memory.
@@ -76,7 +77,11 @@ class CopyTable {
 
   // The volumes whose copy exists, ascending.
   std::vector<VolumeId> list_volumes() const;
+  // See Store::find_next_copy.
+  std::optional<VolumeId> find_next_volume(VolumeId first) const;
   uint64_t get_copy_count() const { return copy_count_; }
+  // The stored bytes and the tails of all copies.
+  uint64_t get_used_bytes() const { return used_bytes_; }
   // See Store::find_copy.
   const CopyState* find_state(VolumeId volume) const;
   Copy* find_copy(VolumeId volume);
@@ -100,11 +105,13 @@ class CopyTable {
   void put_zeros(Copy& copy, uint64_t first_block, uint64_t block_count, Sequence version);
   void put_block(Copy& copy, uint64_t block, BlockEntry entry);
   void release_copy(Copy& copy, Epoch number);
+  void update_stored_bytes(Copy& copy);
   bool apply_to_copy(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,
                      Buffer data);
 
   std::map<VolumeId, Copy> copies_;
   uint64_t copy_count_ = 0;  // Those that exist.
+  uint64_t used_bytes_ = 0;
   // Stands for the erased copies.
   CopyState release_floor_;
   std::string owner_record_;

@@ -356,10 +356,6 @@ bool Scheduler::try_admit_blocks(uint64_t block_count) {
 }
 
 SpaceUsage Scheduler::get_space_usage() const {
-  uint64_t used_bytes = 0;
-  for (const auto& [volume, copy] : engine_.copies.get_copies()) {
-    used_bytes += copy.state.stored_bytes + copy.state.tail_bytes;
-  }
   const uint64_t block_count = std::max(refused_blocks_, kMaxEntryBlocks);
   const bool lacks_file_space =
       !engine_.pool.has_intent_blocks() || engine_.device.is_write_waiting_for_space() ||
@@ -367,7 +363,7 @@ SpaceUsage Scheduler::get_space_usage() const {
        !has_ready_blocks_after_checkpoint(block_count) && !engine_.cleaner.is_refilling_reserve());
   const bool lacks_store_space =
       is_at_capacity() || (!is_checkpoint_running_ && !has_free_blocks(block_count));
-  return {engine_.geometry.get_usable_blocks() * kBlockBytes, used_bytes,
+  return {engine_.geometry.get_usable_blocks() * kBlockBytes, engine_.copies.get_used_bytes(),
           lacks_file_space || lacks_store_space};
 }
 

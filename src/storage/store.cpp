@@ -59,6 +59,9 @@ class LogStructuredStore final : public Store {
   }
 
   std::vector<VolumeId> list_copies() const override { return engine_->copies.list_volumes(); }
+  std::optional<VolumeId> find_next_copy(VolumeId first) const override {
+    return engine_->copies.find_next_volume(first);
+  }
 
   bool can_write(uint64_t data_bytes) const override {
     return !failure_ && scheduler_->admit_write(data_bytes);

@@ -211,6 +211,8 @@ class Store {
   virtual const CopyState* find_copy(VolumeId volume) const = 0;
   // The volumes whose copy exists, ascending.
   virtual std::vector<VolumeId> list_copies() const = 0;
+  // The lowest of those that is at least `first`.
+  virtual std::optional<VolumeId> find_next_copy(VolumeId first) const = 0;
 
   // Back-pressure and space admission. Callers check it before each mutation that carries block
   // data, and with data_bytes = 0 before a zeroing, which a full store admits until tombstones

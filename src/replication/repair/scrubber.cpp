@@ -34,10 +34,9 @@ Scrubber::Scrubber(ReplicaHost& host, ScrubPosition position,
 bool Scrubber::find_next_copy() {
   const CopyState* copy = host_.get_store().find_copy(position_.volume);
   if (copy != nullptr && copy->exists && position_.next_block < kMaxVolumeBlocks) return true;
-  const std::vector<VolumeId> volumes = host_.get_store().list_copies();
-  const auto next = std::ranges::upper_bound(volumes, position_.volume);
-  position_ = {next == volumes.end() ? VolumeId{} : *next};
-  return next != volumes.end();
+  const auto next = host_.get_store().find_next_copy(VolumeId{to_integer(position_.volume) + 1});
+  position_ = {next.value_or(VolumeId{})};
+  return next.has_value();
 }
 
 void Scrubber::scan_next_chunk() {
