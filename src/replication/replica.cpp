@@ -305,6 +305,8 @@ void Replica::handle_prepare_reply(PeerLink& link, const PrepareReply& reply,
                                    const Buffer& payload) {
   auto* proposal = find_role<Proposal>(link, reply.epoch);
   if (proposal == nullptr) return;
+  if (proposal->get_step() == Proposal::Step::kPreparing)
+    attempt_permit_.record_prepare_latency(proposal->get_age());
   proposal->handle_prepare_reply(reply);
   if (proposal->get_step() == Proposal::Step::kCandidateHasLongerLog &&
       try_repair_tail(host_.get_store(), volume_, payload)) {
@@ -432,6 +434,7 @@ void Replica::advance_proposal(Proposal& proposal) {
     case Proposal::Step::kCandidateFailed:
       log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
                 volume_, last_role_epoch_, proposal.get_link().get_peer());
+      attempt_permit_.record_prepare_failure();
       requester_.record_candidate_failure(proposal.get_shared_link());
       return end_role();
     case Proposal::Step::kCandidateHasLongerLog:

@@ -5,6 +5,7 @@
 #include "health/stall_bound.h"
 #include "replication/copy_record.h"
 #include "replication/repair/damage_tracker.h"
+#include "replication/volume_sweep.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -163,12 +164,15 @@ void ReplicaTable::handle_store_progress() {
   }
 }
 
-void ReplicaTable::poll() {
+std::optional<VolumeId> ReplicaTable::poll_slice(VolumeId first) {
   if (host_.get_runtime().get_time() >= probe_end_time_) probed_links_.clear();
-  for (auto position = replicas_.begin(); position != replicas_.end();) {
+  auto position = replicas_.lower_bound(first);
+  for (size_t count = 0; position != replicas_.end(); ++count) {
+    if (count == VolumeSweep::kSliceCount) return position->first;
     position->second.poll();
     position = position->second.is_disposable() ? replicas_.erase(position) : std::next(position);
   }
+  return std::nullopt;
 }
 
 void ReplicaTable::notify_when_durable(VolumeId volume) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -30,7 +31,8 @@ class ReplicaTable {
   void handle_store_progress();
   // Something that the replica waits for has happened in the store or on a link.
   void notify_replica(VolumeId volume);
-  void poll();
+  // Polls one slice of the replicas. See VolumeSweep::SliceVisitor.
+  std::optional<VolumeId> poll_slice(VolumeId first);
 
   void notify_when_durable(VolumeId volume);
   void notify_when_writable(VolumeId volume);

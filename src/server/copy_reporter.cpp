@@ -15,6 +15,7 @@ void CopyReporter::update_session() {
   Runtime& runtime = host_.get_runtime();
   next_report_time_ = next_full_report_time_ =
       runtime.get_time() + add_jitter(runtime, kFirstReportDelay);
+  sweep_.emplace(runtime, [this](VolumeId first) { return report_slice(first); });
   const Store& store = host_.get_store();
   filled_position_ = store.get_position();
   filled_ranges_.clear();
@@ -53,25 +54,37 @@ void CopyReporter::encode_copy(VolumeId volume, proto::CopyReport& report) const
 void CopyReporter::send_reports_if_due() {
   update_session();
   const MonotonicTime now = host_.get_runtime().get_time();
-  if (session_ == 0 || now < next_report_time_ || is_bug_seeded("orphan_copies_are_not_reported"))
+  if (session_ == 0 || now < next_report_time_ || sweep_->is_running() ||
+      is_bug_seeded("orphan_copies_are_not_reported")) {
     return;
+  }
   next_report_time_ = now + kReportInterval;
-  if (now >= next_full_report_time_) {
-    next_full_report_time_ = now + kFullReportInterval;
-    reported_bytes_.clear();
-    host_.get_control_batch().set_has_all_copy_reports(true);
-  }
+  is_report_full_ = now >= next_full_report_time_;
+  if (is_report_full_) next_full_report_time_ = now + kFullReportInterval;
+  sweep_->start_paced_sweep();
+}
 
+std::optional<VolumeId> CopyReporter::report_slice(VolumeId first) {
+  // The next session starts with a full report.
+  if (session_ != host_.get_control_session()) return std::nullopt;
   const Store& store = host_.get_store();
-  std::map<VolumeId, uint64_t> current_bytes;
-  for (const VolumeId volume : store.list_copies()) {
-    const CopyState& copy = *store.find_copy(volume);
-    current_bytes.emplace_hint(current_bytes.end(), volume, copy.stored_bytes);
-    const auto reported = reported_bytes_.find(volume);
-    if (reported != reported_bytes_.end() && reported->second == copy.stored_bytes) continue;
-    encode_copy(volume, *host_.get_control_batch().add_copy_reports());
+  auto reported = reported_bytes_.lower_bound(first);
+  std::optional<VolumeId> volume = store.find_next_copy(first);
+  for (size_t count = 0;; ++count) {
+    // Forgets the released copies.
+    reported = reported_bytes_.erase(
+        reported, volume ? reported_bytes_.lower_bound(*volume) : reported_bytes_.end());
+    if (!volume || count == VolumeSweep::kSliceCount) break;
+    const uint64_t stored_bytes = store.find_copy(*volume)->stored_bytes;
+    const bool is_reported = reported != reported_bytes_.end() && reported->first == *volume &&
+                             reported->second == stored_bytes;
+    if (is_report_full_ || !is_reported)
+      encode_copy(*volume, *host_.get_control_batch().add_copy_reports());
+    reported = std::next(reported_bytes_.insert_or_assign(reported, *volume, stored_bytes));
+    volume = store.find_next_copy(VolumeId{to_integer(*volume) + 1});
   }
-  reported_bytes_ = std::move(current_bytes);
+  if (!volume && is_report_full_) host_.get_control_batch().set_has_all_copy_reports(true);
+  return volume;
 }
 
 void CopyReporter::answer_query(VolumeId volume) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "replication/replica_table.h"
+#include "replication/volume_sweep.h"
 
 namespace buddy {
 
@@ -19,6 +21,8 @@ class CopyReporter {
 
  private:
   void update_session();
+  // See VolumeSweep::SliceVisitor.
+  std::optional<VolumeId> report_slice(VolumeId first);
   void encode_copy(VolumeId volume, proto::CopyReport& report) const;
 
   ReplicaHost& host_;
@@ -26,6 +30,8 @@ class CopyReporter {
   uint64_t session_ = 0;
   MonotonicTime next_report_time_{};
   MonotonicTime next_full_report_time_{};
+  std::optional<VolumeSweep> sweep_;  // Of session_.
+  bool is_report_full_ = false;       // The sweep also reports the unchanged copies.
   std::map<VolumeId, uint64_t> reported_bytes_;
   // The fills that finished before the session, which a lost control log may have recorded. They
   // are reported once the store is durable through filled_position_.

@@ -28,7 +28,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       options_(options),
       store_(store),
       on_rejected_(std::move(on_rejected)),
-      poll_timer_(runtime.create_timer([this] { replicas_.poll(); })),
+      poll_sweep_(runtime, [this](VolumeId first) { return replicas_.poll_slice(first); }),
       tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
       links_(make_link_context(), addresses_),
       clients_(runtime, store.get_disk_id(),
@@ -240,7 +240,7 @@ void DiskService::run_periodic_work() {
   spare_space_.update();
   update_fill_port();
   links_.update_connections();
-  replicas_.poll();
+  poll_sweep_.start_paced_sweep();
   control_.send_heartbeat();
   clients_.expire_sessions();
   copy_reporter_.send_reports_if_due();

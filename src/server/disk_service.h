@@ -8,6 +8,7 @@
 #include "replication/repair/damage_tracker.h"
 #include "replication/repair/scrubber.h"
 #include "replication/replica_table.h"
+#include "replication/volume_sweep.h"
 #include "server/client_sessions.h"
 #include "server/control_session.h"
 #include "server/copy_checker.h"
@@ -73,7 +74,7 @@ class DiskService final : private ReplicaHost {
   ControlSession::Handlers make_control_handlers();
   void route_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   void handle_controller_message(const proto::ControllerMessage& message);
-  void schedule_poll() { poll_timer_->start(Duration::zero()); }
+  void schedule_poll() { poll_sweep_.request_sweep(); }
   void run_periodic_work();
   void update_fill_port();
   void report_statistics();
@@ -93,7 +94,7 @@ class DiskService final : private ReplicaHost {
   DiskMonitor disk_monitor_;
   TrafficStatistics statistics_;
   ForegroundBaseline baseline_;
-  std::unique_ptr<Timer> poll_timer_;
+  VolumeSweep poll_sweep_;
   std::unique_ptr<Timer> tick_timer_;
   LinkTable links_;
   ClientSessions clients_;

@@ -26,7 +26,7 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeVie
       initial_candidate_health_(link_->get_health()),
       was_link_lagging_(link_->is_lagging()),
       backoff_(std::min(repeated_failure_count, kMaxBackoffCount) * kAttemptTimeout),
-      deadline_(host.get_runtime().get_time() + kAttemptTimeout) {
+      deadline_(start_time_ + kAttemptTimeout) {
   link_wait_.set_active(true);
   Store& store = host_.get_store();
   const CopyState* copy = store.find_copy(volume_);

@@ -33,6 +33,7 @@ class Proposal {
   Epoch get_epoch() const { return Epoch{grant_.epoch()}; }
   uint64_t get_attempt() const { return grant_.attempt(); }
   Step get_step() const { return step_; }
+  Duration get_age() const { return host_.get_runtime().get_time() - start_time_; }
   PeerLink& get_link() const { return *link_; }
   const std::shared_ptr<PeerLink>& get_shared_link() const { return link_; }
   uint64_t get_joined_session() const { return joined_session_; }
@@ -71,6 +72,7 @@ class Proposal {
   uint64_t sent_session_ = 0;
   // The last call of advance() at which the link was reachable.
   MonotonicTime reachable_time_{};
+  const MonotonicTime start_time_ = host_.get_runtime().get_time();
   // When the prepare is abandoned, or the commit repeated.
   MonotonicTime deadline_;
   MonotonicTime view_deadline_ = MonotonicTime::max();
