@@ -20,7 +20,8 @@ struct HttpRequest {
   std::string target;
   std::string body;  // A POST if it is not empty, otherwise a GET.
   Duration timeout{};
-  // While there is no answer, the request is repeated at the next address at this interval.
+  // While there is no answer, the request is repeated at the next address at this interval, or at
+  // a longer one if recent answers were slow.
   Duration hedge_interval{};
   // Treats every other status as a failed attempt.
   bool requires_status_ok = true;

@@ -24,6 +24,10 @@ using asio::ip::tcp;
 
 // How long the client stays with another address before it tries the first one again.
 constexpr Duration kFailbackDelay = 10s;
+// A hedge costs both sides a TLS handshake, so hedges of merely slow requests would keep slow
+// processors overloaded. The interval is therefore at least twice the usual latency, up to this.
+constexpr Duration kMaxAdaptiveHedgeInterval = 300ms;
+constexpr int kLatencySmoothingDivisor = 4;
 
 std::string extract_error_message(const std::string& body) {
   const auto document = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
@@ -78,6 +82,7 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
 
   void start_handshake() {
     connecting_address.reset();
+    is_in_handshake = true;
     AsioError ignored;
     (void)connection->stream.next_layer().set_option(tcp::no_delay(true), ignored);
     connection->stream.async_handshake(asio::ssl::stream_base::client,
@@ -85,6 +90,7 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
   }
 
   void write_request() {
+    is_in_handshake = false;
     http::async_write(connection->stream, request, bind_step([this](size_t) { read_response(); }));
   }
 
@@ -97,6 +103,8 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
   std::unique_ptr<TlsConnection> connection;
   std::optional<SocketAddress> connecting_address;
   bool is_connection_reused = false;
+  bool is_in_handshake = false;
+  Clock::time_point start_time = Clock::now();
   http::request<http::string_body> request;
   http::response_parser<http::string_body> parser;
   std::optional<AsioError> outcome;
@@ -170,8 +178,10 @@ class HedgingClient final : public HttpsClient {
         start_attempt(request, preferred_index_);
       }
       if (Clock::now() >= hedge_time) {
-        start_attempt(request, list_candidates(request)[attempt_count++ % candidate_count]);
-        hedge_time = Clock::now() + request.hedge_interval;
+        const size_t index = list_candidates(request)[attempt_count++ % candidate_count];
+        if (!has_pending_handshake(index)) start_attempt(request, index);
+        hedge_time = Clock::now() + std::max(request.hedge_interval,
+                                             std::min(2 * latency_, kMaxAdaptiveHedgeInterval));
       }
       io_->run_one_until(std::min(deadline, hedge_time));
       const std::shared_ptr<Attempt> attempt = take_finished_attempt();
@@ -192,6 +202,13 @@ class HedgingClient final : public HttpsClient {
       }
     }
     return tl::unexpected(std::move(error));
+  }
+
+  // A second handshake would only wait behind the first.
+  bool has_pending_handshake(size_t server_index) const {
+    return std::ranges::any_of(attempts_, [server_index](const auto& attempt) {
+      return attempt->server_index == server_index && attempt->is_in_handshake;
+    });
   }
 
   void start_attempt(const HttpRequest& request, size_t server_index) {
@@ -241,6 +258,7 @@ class HedgingClient final : public HttpsClient {
       return make_error(ErrorCode::kUnavailable, "{}: status {}: {:.200}", server.address,
                         response.status, extract_error_message(response.body));
     }
+    latency_ += (Clock::now() - attempt.start_time - latency_) / kLatencySmoothingDivisor;
     for (const auto& field : attempt.parser.get()) {
       response.headers[boost::to_lower_copy(std::string(field.name_string()))] =
           std::string(field.value());
@@ -268,6 +286,7 @@ class HedgingClient final : public HttpsClient {
   size_t preferred_index_ = 0;
   Clock::time_point failback_time_;
   bool is_redirected_ = false;
+  Duration latency_{};  // Smoothed, of the successful attempts.
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ constexpr CallTiming kProbeTiming{.timeout = kProbeInterval, .hedge_interval = k
 // A leader must first answer this many probes. So a slow network, or controllers that reach
 // different members, cannot cause one election after another.
 constexpr uint64_t kMinAnswerCount = 40;
+// Only the status shows a new leader, but it costs etcd a gRPC call behind the HTTP request.
+constexpr uint64_t kProbesPerStatus = 5;
 // Of calls that may need a new connection.
 constexpr CallTiming kCallTiming{.timeout = 300ms, .hedge_interval = 100ms};
 constexpr Duration kElectionPollInterval = 3ms;
@@ -59,13 +61,18 @@ class ProbingWatchdog final : public LeaderWatchdog {
     if (!spare_client || !probe_version(**spare_client, kCallTiming)) return;
     for (uint64_t answer_count = 0; !token.stop_requested(); ++answer_count) {
       environment_.sleep_for(kProbeInterval);
-      const auto status = fetch_member_status(*clients_[index], kProbeTiming);
-      if (!status && probe_version(**spare_client, kProbeTiming)) {
-        probe_version(*clients_[index], kCallTiming);  // Reconnects.
+      if (answer_count % kProbesPerStatus == 0) {
+        const auto status = fetch_member_status(*clients_[index], kProbeTiming);
+        if (status && (status->term != leader->term || status->leader != leader->leader)) return;
+        if (status) continue;
+      } else if (probe_version(*clients_[index], kProbeTiming)) {
         continue;
       }
-      if (!status && answer_count >= kMinAnswerCount) replace_leader(index, *leader);
-      if (!status || status->term != leader->term || status->leader != leader->leader) return;
+      if (!probe_version(**spare_client, kProbeTiming)) {
+        if (answer_count >= kMinAnswerCount) replace_leader(index, *leader);
+        return;
+      }
+      probe_version(*clients_[index], kCallTiming);  // Reconnects.
     }
   }
 

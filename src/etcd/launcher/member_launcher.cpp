@@ -314,6 +314,8 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   std::vector<char*> pointers;
   for (std::string& argument : *arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
+  // The log has one writer. With a thread per core, etcd spends much of its time on waking them.
+  setenv("GOMAXPROCS", "2", /*overwrite=*/0);
   flush_daemon_log();
   execv(pointers[0], pointers.data());
   return {ErrorCode::kIoError,
