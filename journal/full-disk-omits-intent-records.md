@@ -17,7 +17,7 @@ file system, so such a store returns one free segment and allocates again. Until
 Only the first exchange may use a reserve, because another file may take each returned segment.
 
 **Rejected without building.** Letting the record's write wait for space stops the log, and with it attaches and deletions. So a full
-copy-on-write file system, where no allocation helps, can still omit a record. This follows from the code, and was not reproduced.
+copy-on-write file system, where no allocation helps, could still omit a record. [A later fix](acknowledgement-needs-evidence.md) closes that.
 
 **Tests.** `test_write_to_a_full_file_system_has_an_intent_record`, and in `FullFileSystemTest`, `OpeningExchangesASegmentForIntentBlocks` and
 `StoreWithoutIntentBlocksRefusesWritesUntilADeletion`.

@@ -176,7 +176,7 @@ Task<> Device::check_device_reliable() {
   }
 }
 
-Task<> Device::write_if_space(Location location, ByteSpan content) {
+Task<bool> Device::write_if_space(Location location, ByteSpan content) {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   std::memset(copy_bytes(content, block.data()), 0, kBlockBytes - content.size());
   counters_.written_bytes += kBlockBytes;
@@ -184,6 +184,7 @@ Task<> Device::write_if_space(Location location, ByteSpan content) {
   Completion completion{.operation_name = "write", .location = location, .may_lack_space = true};
   file_->write(location * kBlockBytes, {block}, /*is_durable=*/true, track_operation(completion));
   co_await completion;
+  co_return !completion.lacks_space;
 }
 
 Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_durable) {

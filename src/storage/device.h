@@ -41,8 +41,8 @@ class Device {
                                               IoPriority priority = IoPriority::kForeground);
   // Copies the buffers if any is unaligned. A write that is not durable is a background operation.
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
-  // Durably writes `content`, padded to one block, or nothing if the file system is full.
-  Task<> write_if_space(Location location, ByteSpan content);
+  // Durably writes `content`, padded to one block, or returns false if the file system is full.
+  Task<bool> write_if_space(Location location, ByteSpan content);
   Task<> sync();
   // Returns false if the file system is full.
   Task<bool> allocate(Location location, uint64_t block_count);

@@ -8,19 +8,23 @@ constexpr Duration kSealDelay = 20ms;
 
 }  // namespace
 
-LogSealer::LogSealer(Runtime& runtime, Device& device, const Superblock& superblock)
+LogSealer::LogSealer(Runtime& runtime, Device& device, const Superblock& superblock,
+                     std::function<void()> on_sealed)
     : device_(device),
       log_secret_(superblock.log_secret),
+      on_sealed_(std::move(on_sealed)),
       seal_{.session = superblock.session},
       timer_(runtime.create_timer([this] { tasks_.adopt(write_seal()); })) {}
 
-Task<> LogSealer::write_intent(Buffer header) {
-  if (timer_->is_started()) {
-    timer_->stop();
-    is_scheduled_ = false;
-  }
+Task<bool> LogSealer::write_intent(Buffer header) {
   const Location location = kIntentLocations[intent_count_++ % kIntentLocations.size()];
-  co_await device_.write_if_space(location, header.span());
+  co_return co_await device_.write_if_space(location, header.span());
+}
+
+void LogSealer::cancel_scheduled_seal() {
+  if (!timer_->is_started()) return;
+  timer_->stop();
+  is_scheduled_ = false;
 }
 
 void LogSealer::schedule_seal(uint64_t durable_batch_end) {
@@ -29,11 +33,13 @@ void LogSealer::schedule_seal(uint64_t durable_batch_end) {
 }
 
 Task<> LogSealer::write_seal() {
-  const uint64_t sealed_batch_end = seal_.durable_batch_end;
-  const Buffer block = encode_log_seal(seal_, log_secret_);
-  co_await device_.write_if_space(kSealLocation, block.span());
+  const uint64_t batch_end = seal_.durable_batch_end;
+  const std::vector<Buffer> buffers(1, encode_log_seal(seal_, log_secret_));
+  co_await device_.write(kSealLocation, buffers, /*is_durable=*/true);
+  sealed_batch_end_ = batch_end;
   is_scheduled_ = false;
-  if (seal_.durable_batch_end > sealed_batch_end) schedule_seal(seal_.durable_batch_end);
+  if (seal_.durable_batch_end > batch_end) schedule_seal(seal_.durable_batch_end);
+  on_sealed_();
 }
 
 }  // namespace buddy::storage

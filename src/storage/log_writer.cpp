@@ -53,7 +53,8 @@ void LogWriter::start(const Superblock& superblock, LogCursor end,
   submitted_header_ = std::move(last_header);
   log_secret_ = superblock.log_secret;
   session_ = superblock.session;
-  sealer_ = std::make_unique<LogSealer>(runtime_, device_, superblock);
+  sealer_ = std::make_unique<LogSealer>(runtime_, device_, superblock,
+                                        [this] { acknowledge_sealed_batches(); });
   cursor_ = end;
   segments_ = std::move(segments);
   durable_batch_end_ = end.batch_number;
@@ -175,23 +176,38 @@ Task<> LogWriter::write_batch(Batch& batch) {
   buffers.insert(buffers.end(), count_trailer_blocks(batch.header), header);
   Task<> write = device_.write(batch.location, std::move(buffers),
                                /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
-  if (batch.needs_intent) co_await sealer_->write_intent(header);
+  if (batch.needs_intent) {
+    if (unrecorded_batches_.empty()) sealer_->cancel_scheduled_seal();
+    batch.has_intent = co_await sealer_->write_intent(header);
+  }
   co_await write;
 
   batch.is_durable = true;
   if (batch.starts_maintenance) pool_.start_maintenance();
   if (!batches_.front().is_durable) co_return;
-  while (!batches_.empty() && batches_.front().is_durable) {
-    durable_position_ = batches_.front().position;
-    pending_blocks_ -= batches_.front().header.checksums.size();
-    ++durable_batch_end_;
-    if (needs_seal(batches_.front().header)) sealer_->schedule_seal(durable_batch_end_);
-    batches_.pop_front();
-    --submitted_count_;
-  }
+  while (!batches_.empty() && batches_.front().is_durable) complete_oldest_batch();
   on_durable_();
   schedule_submission();
   batch_finished_.notify_all();
+}
+
+void LogWriter::complete_oldest_batch() {
+  const Batch& batch = batches_.front();
+  const bool lacks_intent = batch.needs_intent && !batch.has_intent;
+  if (lacks_intent) unrecorded_batches_.push_back({durable_batch_end_, durable_position_});
+  durable_position_ = batch.position;
+  pending_blocks_ -= batch.header.checksums.size();
+  ++durable_batch_end_;
+  if (lacks_intent || needs_seal(batch.header)) sealer_->schedule_seal(durable_batch_end_);
+  batches_.pop_front();
+  --submitted_count_;
+}
+
+void LogWriter::acknowledge_sealed_batches() {
+  const auto is_sealed = [this](const UnrecordedBatch& batch) {
+    return batch.number < sealer_->get_sealed_batch_end();
+  };
+  if (std::erase_if(unrecorded_batches_, is_sealed) > 0) on_durable_();
 }
 
 Task<> LogWriter::wait_until_durable(LogCursor end) {

@@ -12,8 +12,11 @@ namespace buddy::storage {
 using BlockPointers = boost::container::small_vector<BlockPointer, 4>;
 
 // Appends operations and their data to the log with group commit. Each batch is one durable write
-// inside one segment, and counts as durable only when its intent record and all earlier batches
-// are.
+// inside one segment, and counts as durable only when all earlier batches are.
+//
+// A batch of log entries is acknowledged only with evidence outside the log, without which recovery
+// could not notice its loss. That is its intent record or, if that finds no space, a seal. The log
+// continues meanwhile, so that a deletion can free the space for the seal.
 class LogWriter {
  public:
   // `on_durable` reports that batches have become durable.
@@ -44,6 +47,11 @@ class LogWriter {
 
   StorePosition get_position() const { return cursor_.position; }
   StorePosition get_durable_position() const { return durable_position_; }
+  // Mutations through this position are durable, and their log entries have that evidence.
+  StorePosition get_acknowledged_position() const {
+    return unrecorded_batches_.empty() ? durable_position_
+                                       : unrecorded_batches_.front().previous_position;
+  }
   // Mutations through this position are followed by a batch that declares them durable, which lets
   // recovery tell their damage from a torn write.
   StorePosition get_confirmed_position() const { return confirmed_position_; }
@@ -64,8 +72,15 @@ class LogWriter {
     std::vector<Buffer> data;
     StorePosition position = 0;
     bool needs_intent = false;
+    bool has_intent = false;
     bool starts_maintenance = false;
     bool is_durable = false;
+  };
+
+  // A durable batch that lacks its intent record, and is not yet sealed.
+  struct UnrecordedBatch {
+    uint64_t number = 0;
+    StorePosition previous_position = 0;
   };
 
   static size_t get_free_bytes(const Batch& batch);
@@ -73,6 +88,8 @@ class LogWriter {
   Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
   void submit_batches();
   Task<> write_batch(Batch& batch);
+  void complete_oldest_batch();
+  void acknowledge_sealed_batches();
 
   Runtime& runtime_;
   Device& device_;
@@ -97,6 +114,7 @@ class LogWriter {
   uint64_t durable_batch_end_ = 0;
   StorePosition durable_position_ = 0;
   StorePosition confirmed_position_ = 0;
+  std::deque<UnrecordedBatch> unrecorded_batches_;
   uint64_t pending_blocks_ = 0;
   uint64_t appended_blocks_ = 0;
   uint64_t appended_data_blocks_ = 0;

@@ -44,7 +44,7 @@ class LogStructuredStore final : public Store {
   DiskId get_disk_id() const override { return engine_->superblock.disk_id; }
   StorePosition get_position() const override { return engine_->log.get_position(); }
   StorePosition get_durable_position() const override {
-    return engine_->log.get_durable_position();
+    return engine_->log.get_acknowledged_position();
   }
   SpaceUsage get_space_usage() const override { return scheduler_->get_space_usage(); }
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }

@@ -194,6 +194,8 @@ class Store {
   virtual DiskId get_disk_id() const = 0;
   // The position of the latest mutation.
   virtual StorePosition get_position() const = 0;
+  // Recovery keeps the mutations through this position, or marks the copies whose log entries it
+  // has lost. On a full file system, the evidence for that may have to wait for space.
   virtual StorePosition get_durable_position() const = 0;
   virtual SpaceUsage get_space_usage() const = 0;
   // How long the oldest unfinished device operation has been running; zero if there is none.

@@ -7,6 +7,12 @@
 namespace buddy::storage {
 namespace {
 
+void deallocate_evidence_blocks(FileContent& file) {
+  for (const Location location : kIntentLocations)
+    file.deallocate(location * kBlockBytes, kBlockBytes);
+  file.deallocate(kSealLocation * kBlockBytes, kBlockBytes);
+}
+
 class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixture {
  protected:
   static constexpr VolumeId kGuest{1};
@@ -64,8 +70,7 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
   void restart_without_intent_blocks(bool can_reuse_space) {
     world.run_for(5s);
     lose_power();
-    for (const Location location : kIntentLocations)
-      get_file().deallocate(location * kBlockBytes, kBlockBytes);
+    deallocate_evidence_blocks(get_file());
     get_disk().set_conditions(
         {.is_full = !can_reuse_space, .max_file_bytes = get_file().get_allocated_bytes()});
     CHECK(open_store());
@@ -183,6 +188,18 @@ TEST_P(FullFileSystemTest, StoreWithoutIntentBlocksRefusesWritesUntilADeletion) 
   store->release_copy(kSpare, Epoch{2});
   expect_space_is_freed();
   EXPECT_TRUE(has_intent_blocks());
+}
+
+TEST_P(FullFileSystemTest, AttachWithoutIntentBlocksIsAcknowledgedAfterADeletion) {
+  fill_file_system();
+  restart_without_intent_blocks(/*can_reuse_space=*/false);
+  store->append_entry(kGuest,
+                      {store->find_copy(kGuest)->get_last_sequence() + 1, EntryKind::kAttach});
+  EXPECT_FALSE(try_wait_until_durable());
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes()});
+  store->release_copy(kSpare, Epoch{2});
+  EXPECT_TRUE(try_wait_until_durable());
+  expect_space_is_freed();
 }
 
 TEST_P(FullFileSystemTest, RepairsLeaveSpaceForDeletion) {
@@ -308,6 +325,46 @@ TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreWithoutReserves) {
 INSTANTIATE_TEST_SUITE_P(Seeds, FullFileSystemTest, testing::Range(0, 12));
 // The guest uses up the ready segments before the next pass has started.
 INSTANTIATE_TEST_SUITE_P(DuePass, FullFileSystemTest, testing::Values(59, 179, 264));
+
+// Like a full copy-on-write file system: the log has unwritten space, but no overwrite succeeds.
+class MissingIntentRecordTest : public StoreTestBase,
+                                public testing::WithParamInterface<EntryKind> {
+ protected:
+  void SetUp() override {
+    commit_entry(kVolume, EntryKind::kAttach);
+    world.run_for(5s);
+    old_file_ = get_file();
+    deallocate_evidence_blocks(get_file());
+    get_disk().set_conditions({.is_full = true});
+    LogEntry entry =
+        GetParam() == EntryKind::kWrite ? make_write(2, 0, 1) : LogEntry{2, GetParam()};
+    entry.block_count = changes_blocks(GetParam()) ? 1 : 0;
+    store->append_entry(kVolume, std::move(entry));
+  }
+
+  FileContent old_file_;
+};
+
+TEST_P(MissingIntentRecordTest, EntryIsAcknowledgedOnlyOnceItsLossLeavesEvidence) {
+  world.run_for(kTimeout);
+  EXPECT_LT(store->get_durable_position(), store->get_position());
+  EXPECT_TRUE(is_full());
+  get_disk().set_conditions({});
+  wait_until_durable();
+
+  lose_power();
+  const Buffer fixed_blocks = Buffer::allocate(kMinSegmentBlocks * kBlockBytes);
+  get_file().read(0, fixed_blocks.span());
+  get_file() = old_file_;
+  get_file().write(0, {fixed_blocks}, /*is_durable=*/true);
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(store->find_copy(kVolume)->get_last_sequence(), 1U);
+  EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, MissingIntentRecordTest,
+                         testing::Values(EntryKind::kWrite, EntryKind::kZero, EntryKind::kAttach,
+                                         EntryKind::kSnapshot, EntryKind::kDamaged));
 
 }  // namespace
 }  // namespace buddy::storage
