@@ -97,7 +97,6 @@ void ControlSession::send_registration() {
   for (const VolumeId volume : store_.list_copies()) {
     const CopyState& copy = *store_.find_copy(volume);
     if (copy.is_truncated) registration.add_truncated_volumes(to_integer(volume));
-    if (copy.has_proven_loss) registration.add_proven_loss_volumes(to_integer(volume));
   }
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);

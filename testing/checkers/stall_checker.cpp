@@ -249,6 +249,8 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
            is_connected(server, other, tail_bytes) && reaches_control_plane(other);
   };
   const ClusterState& state = deployment_.get_state();
+  if (state.disks.find(volume.primary)->may_share_loss(*state.disks.find(volume.buddy), volume))
+    return false;
   const auto may_replace_partner = [&](DiskId member) {
     if (state.disks.find(member)->is_truncated(volume)) return false;
     return !is_restarted(member, volume) || is_vouched(member, volume) ||

@@ -159,8 +159,7 @@ void describe_restarts(const ClusterState& state, const std::set<std::string>& a
                  "`buddy volume confirm` names the copy that has those writes");
   report_volumes(state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
                  "volumes continued without their last writes, which were acknowledged only if a "
-                 "vouched disk was old, or if both members' disks damaged them: {}; check that, "
-                 "then run `buddy vouch --clear-report`");
+                 "vouched disk was old: {}; check that, then run `buddy vouch --clear-report`");
 }
 
 void describe_blocked_volumes(proto::ClusterStatus& status) {

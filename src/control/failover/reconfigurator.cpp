@@ -98,15 +98,6 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
       !verifier_.prepare_replacement(*volume, sender, request.watermark_limit())) {
     return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
   }
-  // Both recoveries may have dropped one unsealed write, which was either torn or damaged twice.
-  if (volume->is_member(candidate.id) && sender.is_truncated(*volume) &&
-      candidate.is_truncated(*volume)) {
-    log_event(LogLevel::kWarning, "writes_possibly_lost", "volume={} volume_id={} servers={},{}",
-              volume->name, id, sender.server->name, candidate.server->name);
-    proto::LogEntry entry;
-    entry.set_record_saved_tail(to_integer(id));
-    context_.add_volume_entry(id, std::move(entry));
-  }
   update_history(*volume, *grant);
   context_.add_commit(id, *grant, request.start_sequence());
   auto& counts = *context_.counts.mutable_causes(static_cast<int>(grant->cause));

@@ -379,7 +379,6 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   if (is_empty_start && context_.state.is_restore_unconfirmed)
     disk_entry.set_empty_start_term(context_.state.term);
   *disk_entry.mutable_truncated_volumes() = message.registration().truncated_volumes();
-  *disk_entry.mutable_proven_loss_volumes() = message.registration().proven_loss_volumes();
   if (!disk_entry.truncated_volumes().empty())
     disk_entry.set_truncation_epoch(to_integer(context_.allocate_epoch()));
   disk_entry.set_start_position(heartbeat.durable_position());

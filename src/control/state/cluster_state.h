@@ -145,8 +145,6 @@ struct Disk {
   // Those with CopyState::is_truncated when that process registered, and an epoch drawn then.
   std::set<VolumeId> truncated_volumes;
   Epoch truncation_epoch{};
-  // Those with CopyState::has_proven_loss at that time.
-  std::set<VolumeId> proven_loss_volumes;
   // The term in which it joined an unconfirmed restore with a new or former store, or 0. Its
   // server may have another store that is only not mounted.
   uint64_t empty_start_term = 0;
@@ -179,12 +177,10 @@ struct Disk {
     return volume.epoch < truncation_epoch && truncated_volumes.contains(volume.id);
   }
 
-  // Whether this member and `partner` may both lack a write that no crash has torn. Their volume
-  // gets no configuration until a forced vouch.
+  // Whether this member and `partner` may both lack an acknowledged write. Their volume gets no
+  // configuration until a forced vouch.
   bool may_share_loss(const Disk& partner, const Volume& volume) const {
-    return volume.has_started() && is_truncated(volume) && partner.is_truncated(volume) &&
-           (proven_loss_volumes.contains(volume.id) ||
-            partner.proven_loss_volumes.contains(volume.id));
+    return volume.has_started() && is_truncated(volume) && partner.is_truncated(volume);
   }
 
   bool is_vouched_for(const Volume& volume) const { return is_vouched && !is_truncated(volume); }

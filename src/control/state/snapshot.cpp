@@ -47,8 +47,6 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   entry.set_is_placeholder(disk.is_placeholder);
   for (const VolumeId volume : disk.truncated_volumes)
     entry.add_truncated_volumes(to_integer(volume));
-  for (const VolumeId volume : disk.proven_loss_volumes)
-    entry.add_proven_loss_volumes(to_integer(volume));
   entry.set_restored_position(disk.restored_position);
   entry.set_restored_term(disk.restored_term);
   entry.set_empty_start_term(disk.empty_start_term);

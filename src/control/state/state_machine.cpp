@@ -187,6 +187,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
         if (entry.vouch().is_forced()) disk->truncated_volumes.clear();
       }
       break;
+    case Entry::kClearTruncation:
+      if (Disk* disk = find_disk(entry.clear_truncation().disk()))
+        disk->truncated_volumes.erase(VolumeId{entry.clear_truncation().volume()});
+      break;
     case Entry::kRecordDivergence:
       state_.diverged_volumes.insert(VolumeId{entry.record_divergence().volume()});
       return apply_copy_change(Entry::kReleaseCopy, entry.record_divergence());
@@ -477,9 +481,6 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   disk.truncated_volumes.clear();
   for (const uint64_t volume : entry.truncated_volumes())
     disk.truncated_volumes.insert(VolumeId{volume});
-  disk.proven_loss_volumes.clear();
-  for (const uint64_t volume : entry.proven_loss_volumes())
-    disk.proven_loss_volumes.insert(VolumeId{volume});
   if (entry.restored_term() != 0) {
     disk.restored_position = entry.restored_position();
     disk.restored_term = entry.restored_term();

@@ -4,7 +4,6 @@
 
 #include "admin/snapshot_requests.h"
 #include "checkers/durability_checker.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/damage_fixture.h"
 #include "storage/format.h"
 
@@ -395,16 +394,14 @@ TEST_F(TruncatedCopyTest, WaitsForItsPartnerDespiteVouch) {
   expect_convergence();
 }
 
-TEST_F(TruncatedCopyTest, WriteThatBothMembersDropIsReported) {
-  get_client().kill();
+TEST_F(TruncatedCopyTest, WriteThatBothMembersDropIsGivenUpOnlyByAForcedVouch) {
   expect_loss_of_block();
   damage_block(*old_buddy, kBlock, /*is_unreadable=*/false);
   const Epoch epoch = get_epoch();
   old_buddy->start();
-  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }));
-  cluster->run_for(1s);
-  EXPECT_THAT(get_status().findings(),
-              testing::Contains(testing::Property(&proto::Finding::code, "writes_possibly_lost")));
+  cluster->run_for(10s);
+  EXPECT_EQ(get_epoch(), epoch);
+  expect_service_after_advised_vouch();
 }
 
 TEST_F(TruncatedCopyTest, ServesWhenThePartnersReadErrorEnds) {
@@ -500,8 +497,7 @@ TEST_F(ErasedBatchTest, WaitOutlastsARestore) {
 
 TEST_F(ErasedBatchTest, UnsealedWriteIsGivenUpOnlyByAForcedVouch) {
   erase_last_write(0ms);
-  check_known_failure(get_epoch() == old_epoch, "a power loss can leave the same bytes");
-  EXPECT_TRUE(cluster->get_state().volumes_with_saved_tail.contains(volume));
+  expect_wait_until_forced_vouch();
 }
 
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {

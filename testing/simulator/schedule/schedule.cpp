@@ -108,15 +108,15 @@ bool has_damaged_tail(SimulatedCluster& cluster, DiskId disk, VolumeId volume) {
 bool needs_forced_vouch(SimulatedCluster& cluster, const Volume& volume) {
   const auto& disks = cluster.get_state().disks;
   return std::ranges::any_of(std::array{volume.primary, volume.buddy}, [&](DiskId partner) {
-    return disks.find(partner)->is_lost ||
-           (disks.find(volume.get_other_member(partner))->is_truncated(volume) &&
-            has_damaged_tail(cluster, partner, volume.id));
+    const Disk& member = *disks.find(volume.get_other_member(partner));
+    return disks.find(partner)->is_lost || member.may_share_loss(*disks.find(partner), volume) ||
+           (member.is_truncated(volume) && has_damaged_tail(cluster, partner, volume.id));
   });
 }
 
 // An empty disk is refused while a restarted partner of its predecessor may be old, and a truncated
-// copy waits even for a lost or damaged partner. The operator vouches only on that advice, so that
-// every other wait must end by itself.
+// copy waits even for a lost, damaged or truncated partner. The operator vouches only on that
+// advice, so that every other wait must end by itself.
 void admit_empty_disks(SimulatedCluster& cluster) {
   proto::AdminRequest request;
   request.mutable_get_status();
