@@ -25,6 +25,18 @@ inline bool needs_parent_blocks(const proto::Lineage& lineage, const proto::Line
   return !lineage.has_parent() && (lineage.has_copied_parent() || stored.has_parent());
 }
 
+// Release 0.2.0 cleared a clone's parent without setting has_copied_parent, so an old disk could
+// lack the parent's blocks unnoticed. The members of such a volume exchange kParentVersion once.
+inline bool may_be_former_clone(const proto::Lineage& lineage) {
+  return lineage.revision() != 0 && !lineage.has_parent() && !lineage.has_copied_parent() &&
+         !lineage.was_never_clone();
+}
+
+inline void set_revision(proto::Lineage& lineage, Epoch revision) {
+  if (lineage.revision() == 0 && !lineage.has_parent()) lineage.set_was_never_clone(true);
+  lineage.set_revision(to_integer(revision));
+}
+
 struct SnapshotPath {
   std::string volume;
   std::string snapshot;

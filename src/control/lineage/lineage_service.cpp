@@ -198,7 +198,7 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
 void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage lineage,
                    proto::LogEntry entry) {
   CHECK(!context.has_pending_change(volume.id));
-  lineage.set_revision(to_integer(context.allocate_epoch()));
+  set_revision(lineage, context.allocate_epoch());
   entry.mutable_set_lineage()->set_volume(to_integer(volume.id));
   *entry.mutable_set_lineage()->mutable_lineage() = std::move(lineage);
   context.add_volume_entry(volume.id, std::move(entry));
@@ -217,7 +217,7 @@ void queue_snapshot_deletion(LeaderContext& context, const Volume& volume, const
 
 proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
                                      Sequence last_snapshot_sequence) {
-  lineage.set_revision(to_integer(revision));
+  set_revision(lineage, revision);
   lineage.set_decided_reservation(to_integer(revision));
   erase_snapshots(lineage, is_pending);
   // The lost log may have published them.

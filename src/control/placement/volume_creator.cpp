@@ -6,6 +6,7 @@
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/reported_volume.h"
 #include "control/state/snapshot.h"
+#include "rpc/lineage.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -71,7 +72,7 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
       volume_entry.mutable_lineage()->set_predecessor_client_keys(deleted->second.client_keys());
     }
     if (volume_entry.has_lineage()) {
-      volume_entry.mutable_lineage()->set_revision(to_integer(context_.allocate_epoch()));
+      set_revision(*volume_entry.mutable_lineage(), context_.allocate_epoch());
     }
     if (&volume == &volumes->back() && !is_bug_seeded("creation_is_repeated_after_deletion"))
       *entry.mutable_request() = record;

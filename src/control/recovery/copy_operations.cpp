@@ -28,6 +28,11 @@ bool is_unconfirmed(const ClusterState& state, VolumeId id) {
   return volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed;
 }
 
+// The volume whose members send the parent's blocks to `clone`, or null.
+const Volume* find_parent_source(const ClusterState& state, const Volume& clone) {
+  return may_be_former_clone(clone.get_lineage()) ? &clone : find_parent(state, clone);
+}
+
 }  // namespace
 
 CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
@@ -221,7 +226,7 @@ std::optional<CopyOperations::Fill> CopyOperations::check_history_fill(const Vol
 
 std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volume& clone,
                                                                       const FillPlan& plan) const {
-  const Volume* parent = find_parent(context_.state, clone);
+  const Volume* parent = find_parent_source(context_.state, clone);
   // With a lower start_sequence, a buddy that joins empty would be recorded as having the blocks.
   if (parent == nullptr || !clone.is_complete(plan.target) || clone.start_sequence < kParentVersion)
     return {};
@@ -259,7 +264,7 @@ void CopyOperations::finish_parent_copy(const FillKey& key) {
     log_event(LogLevel::kInfo, "clone_independent", "volume={}", clone.name);
     parent_copies_.erase(clone.id);
     proto::Lineage lineage = clone.get_lineage();
-    if (!is_bug_seeded("former_parent_is_deletable"))
+    if (lineage.has_parent() && !is_bug_seeded("former_parent_is_deletable"))
       *lineage.mutable_former_parent() = lineage.parent();
     lineage.clear_parent();
     lineage.set_has_copied_parent(true);
@@ -310,10 +315,10 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
                     ? fill.ranges.subtract({{0, kParentVersion}})
                     : fill.ranges,
                 *order.mutable_ranges());
-  const Volume& source = plan.is_parent_copy ? *find_parent(context_.state, volume) : volume;
+  const Volume& source = plan.is_parent_copy ? *find_parent_source(context_.state, volume) : volume;
   order.set_needs_parent_blocks(source.get_lineage().has_copied_parent() &&
                                 fill.ranges.contains(kParentVersion));
-  if (plan.is_parent_copy) {
+  if (&source != &volume) {
     *order.mutable_parent() = lineage.parent();
     return;
   }

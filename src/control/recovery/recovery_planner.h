@@ -37,7 +37,7 @@ struct FillPlan {
   bool is_full_copy = false;
   uint32_t priority = 0;
   // Brings a member of a clone its parent's blocks, instead of `ranges`, from a complete copy of
-  // the parent. The primary goes first.
+  // the parent, or from the other member if may_be_former_clone. The primary goes first.
   bool is_parent_copy = false;
 };
 

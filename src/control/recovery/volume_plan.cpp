@@ -40,6 +40,7 @@ class VolumePlanner {
                                   get_disk(other).availability != Availability::kExpired;
     VolumePlan plan = is_pair_complete ? plan_move(survivor) : plan_repair(survivor);
     if (plan.step == PlanStep::kNone && can_copy_parent()) plan = plan_parent_copy();
+    if (plan.step == PlanStep::kNone && needs_parent_exchange()) plan = plan_parent_exchange();
     plan.released_disk = choose_release(plan, is_pair_complete);
     return plan;
   }
@@ -473,6 +474,26 @@ class VolumePlanner {
         return plan;
     }
     return make_wait(WaitReason::kParent);
+  }
+
+  // Every former clone has renewed its pair.
+  bool needs_parent_exchange() const {
+    return may_be_former_clone(volume_.get_lineage()) && volume_.start_sequence >= kParentVersion &&
+           volume_.has_only_complete_members();
+  }
+
+  // Either member may be the one that lacks the parent's blocks, so each fills the other. A volume
+  // that never was a clone has no such blocks, and sends nothing.
+  VolumePlan plan_parent_exchange() const {
+    const DiskId target =
+        context_.count_parent_copies(volume_) > 0 ? volume_.buddy : volume_.primary;
+    return {.step = PlanStep::kFill,
+            .source = volume_.get_other_member(target),
+            .target = target,
+            .range = {0, kParentVersion},
+            .priority = FillPriority::kClone,
+            .is_full_copy = true,
+            .is_parent_copy = true};
   }
 
   bool can_continue_move(DiskId target) const {

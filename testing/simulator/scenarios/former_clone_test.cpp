@@ -1,7 +1,6 @@
 // Clones whose parent the control log does not name correctly.
 
 #include "admin/snapshot_requests.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/new_client.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -37,6 +36,7 @@ class FormerCloneTest : public ScenarioTest {
         if (!entry.has_set_lineage()) continue;
         entry.mutable_set_lineage()->mutable_lineage()->clear_has_copied_parent();
         entry.mutable_set_lineage()->mutable_lineage()->clear_former_parent();
+        entry.mutable_set_lineage()->mutable_lineage()->clear_was_never_clone();
       }
       bytes = record.SerializeAsString();
     }
@@ -53,6 +53,13 @@ class FormerCloneTest : public ScenarioTest {
     return old_disk;
   }
 
+  // The cluster's own state does not follow remove_copied_parent_flags.
+  static bool has_stored_copied_parent(const SimulatedServer& member, VolumeId id) {
+    proto::VolumeView view;
+    return view.ParseFromString(member.list_stores().front()->find_copy(id)->record) &&
+           view.lineage().has_copied_parent();
+  }
+
   // Stores a finished replay as release 0.2.0 did, which kept no record of the previous fill.
   void replace_fill_progress(const SimulatedServer& member) {
     Store& store = *member.list_stores().front();
@@ -67,6 +74,8 @@ class FormerCloneTest : public ScenarioTest {
     Store& store = *member.list_stores().front();
     const std::string dependent_record = store.find_copy(volume)->record;
     copy_parent();
+    // Keeps the members from exchanging the parent's blocks before the records are forged.
+    ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
     remove_copied_parent_flags();
     if (has_later_fill) replace_fill_progress(member);
     store.set_copy_record(volume, dependent_record);
@@ -132,8 +141,37 @@ TEST_F(FormerCloneTest, OldDiskOfAnEarlierReleasesCloneWithAnotherFillReturnsNoZ
   replace_fill_progress(get_primary());
   const SimulatedDisk::Snapshot old_disk = copy_parent();
   remove_copied_parent_flags();
-  check_known_failure(has_parent_data(start_unrevealed_old_disk(old_disk)),
-                      "an intact copy whose later fill has replaced the evidence looks the same");
+  EXPECT_TRUE(has_parent_data(start_unrevealed_old_disk(old_disk)));
+}
+
+TEST_F(FormerCloneTest, OldDiskThatAnEarlierReleaseAcceptedReceivesTheParentsBlocks) {
+  replace_fill_progress(get_primary());
+  const SimulatedDisk::Snapshot old_disk = copy_parent();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  remove_copied_parent_flags();
+  SimulatedServer& member = start_unrevealed_old_disk(old_disk);
+  const DiskId disk = member.list_stores().front()->get_disk_id();
+  ASSERT_TRUE(cluster->get_volume(volume).is_member(disk));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
+  ASSERT_TRUE(cluster->run_until([&] { return has_stored_copied_parent(member, volume); }));
+  EXPECT_TRUE(has_parent_data(member));
+  EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
+}
+
+TEST_F(FormerCloneTest, OnlyAVolumeOfAnEarlierReleaseExchangesParentBlocks) {
+  const VolumeId parent = cluster->get_state().volume_ids.at("volume-1");
+  copy_parent();
+  for (auto* member : {old_primary, old_buddy}) ASSERT_TRUE(set_mode(*member, proto::MODE_ACTIVE));
+  cluster->crash_server(*old_primary);
+  old_primary->start();
+  cluster->run_for(30s);
+  ASSERT_GE(cluster->get_volume(parent).start_sequence, kParentVersion);
+  EXPECT_FALSE(has_stored_copied_parent(*old_primary, parent));
+  const uint64_t fill_bytes = cluster->get_fill_bytes();
+  remove_copied_parent_flags();
+  EXPECT_TRUE(has_stored_copied_parent(*old_primary, parent));
+  EXPECT_LT(cluster->get_fill_bytes() - fill_bytes, kBlockBytes);
+  EXPECT_TRUE(cluster->write_blocks(parent, 0));
 }
 
 TEST_F(FormerCloneTest, IntactMemberThatMissedAnEarlierReleasesLastViewIsKept) {
