@@ -36,12 +36,14 @@ def create_mounted_cluster(scratch_directory, create_cluster):
             pytest.skip(f"this kernel cannot mount {file_system}")
         return Path(f"/proc/{holder.pid}/root/mnt")
 
-    def create(file_system="ext4", is_store_copy_on_write=False):
+    def create(file_system="ext4", is_store_copy_on_write=False, is_compressed=False):
         cluster = create_cluster("--servers", len(SERVERS), "--capacity", "256M", "--no-start")
         for server in SERVERS:
             cluster.link_data_directories(mount_file_system(server, file_system), server)
+            directory = Path(cluster.get_processes()[server]["data_directory"])
+            if is_compressed:
+                subprocess.run(["chattr", "+c", f"{directory}/"], check=True)
             if is_store_copy_on_write:  # A server changes the attribute only for an empty file.
-                directory = Path(cluster.get_processes()[server]["data_directory"])
                 (directory / "loop-0.store").write_bytes(bytes(4 * KIB))
         cluster.up()
         return cluster
@@ -73,6 +75,25 @@ def fill_member(cluster, role):
     return export, server, filler, offset
 
 
+def test_status_warns_before_a_file_system_is_full(create_mounted_cluster):
+    cluster = create_mounted_cluster()
+    cluster.create_volume("disk", "100M")
+    cluster.write_volume("disk", b"a" * 64 * MIB)
+
+    def list_warnings():
+        return [finding["message"] for finding in cluster.get_status()["findings"]
+                if finding["code"] == "file_system_space_low"]
+
+    assert not list_warnings()
+    filler = fill_file_system(cluster, SERVERS[0])
+    os.truncate(filler, filler.stat().st_size - 8 * MIB)
+    wait_until(list_warnings, "the status names the file system")
+    assert [SERVERS[0] in message for message in list_warnings()] == [True]
+    cluster.write_volume("disk", b"b" * MIB)
+    filler.unlink()
+    wait_until(lambda: not list_warnings(), "the warning ends")
+
+
 def test_full_buddy_serves_reads_and_trims(create_mounted_cluster):
     export, _, filler, offset = fill_member(create_mounted_cluster(), "buddy")
     assert export.read_data(offset, 4 * KIB) in (bytes(4 * KIB), b"b" * 4 * KIB)
@@ -92,10 +113,27 @@ def test_volume_serves_reads_after_its_full_buddy_restarts(create_mounted_cluste
     assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB
 
 
-def fill_primary_and_delete_neighbor(cluster):
+def has_shared_extents(path):
+    return "shared" in subprocess.check_output(["filefrag", "-v", path], text=True)
+
+
+def copy_stores_with_shared_extents(cluster):
+    cluster.stop(*SERVERS)
+    stores = [Path(cluster.get_processes()[server]["data_directory"]) / "loop-0.store"
+              for server in SERVERS]
+    for store in stores:
+        subprocess.run(["cp", "--reflink=always", store, store.with_name("copy")], check=True)
+        assert has_shared_extents(store)
+    cluster.start(*SERVERS)
+    wait_until(lambda: not any(map(has_shared_extents, stores)), "the stores own their blocks")
+
+
+def fill_primary_and_delete_neighbor(cluster, are_stores_copied=False):
     """Returns the export of `disk`, and its full server."""
     cluster.create_volume("other", "48M")
     cluster.write_volume("other", b"o" * 48 * MIB)
+    if are_stores_copied:
+        copy_stores_with_shared_extents(cluster)
     export, server, _, _ = fill_member(cluster, "primary")
     cluster.run("volume", "delete", "other", "--force")
     return export, server
@@ -115,10 +153,11 @@ def test_deletion_frees_space_in_a_copy_on_write_store(create_mounted_cluster):
         wait_until_writable(export, timeout_seconds=15)
 
 
-@pytest.mark.parametrize("file_system", ["btrfs", "ext4"])
+@pytest.mark.parametrize("file_system", ["btrfs", "ext4", "xfs"])
 def test_deletion_frees_space_on_a_full_file_system(create_mounted_cluster, file_system):
-    cluster = create_mounted_cluster(file_system)
-    export, server = fill_primary_and_delete_neighbor(cluster)
+    """On btrfs the stores inherit compression, and on XFS they share their blocks with copies."""
+    cluster = create_mounted_cluster(file_system, is_compressed=file_system == "btrfs")
+    export, server = fill_primary_and_delete_neighbor(cluster, file_system == "xfs")
     wait_until_writable(export)
     cluster.stop(server)
     cluster.start(server)

@@ -8,7 +8,8 @@
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "daemon/loop_thread.h"
-#include "daemon/quarantine_monitor.h"
+#include "daemon/space_monitor.h"
+#include "runtime/file_extents.h"
 #include "server/server.h"
 
 namespace buddy {
@@ -88,6 +89,17 @@ Result<> check_added_loops(EventLoop& loop, const std::vector<ServerOptions>& lo
   return {};
 }
 
+// The reserves of a store need blocks that can be overwritten in place.
+void unshare_stores(const std::stop_token& stop, const std::vector<ServerOptions>& loop_options) {
+  for (const ServerOptions& options : loop_options) {
+    const Result<> result = unshare_extents(options.store_path, stop);
+    if (result) continue;
+    log_event(LogLevel::kWarning, "store_shares_blocks",
+              "reason=\"{}\" action=\"delete its copy or snapshot, or keep free space\"",
+              result.error().message);
+  }
+}
+
 }  // namespace
 
 Result<> run_server(const ServerConfig& config) {
@@ -97,7 +109,8 @@ Result<> run_server(const ServerConfig& config) {
   RETURN_IF_ERROR(loop_options);
   RETURN_IF_ERROR(check_added_loops(**main_loop, *loop_options));
 
-  QuarantineMonitor quarantine(loop_options->front());
+  SpaceMonitor space_monitor(loop_options->front());
+  const std::jthread unshare_thread(unshare_stores, *loop_options);
   std::list<ServerLoop> loops;
   bool is_stopping = false;
   const auto shut_down = [&] {
@@ -112,7 +125,7 @@ Result<> run_server(const ServerConfig& config) {
     if (--running_count == 0) (*main_loop)->stop();
   };
   for (ServerOptions& options : *loop_options) {
-    options.get_quarantined_bytes = [&] { return quarantine.get_bytes_per_loop(); };
+    options.get_file_system_space = [&] { return space_monitor.get_space_per_loop(); };
     RETURN_IF_ERROR(loops.emplace_back(**main_loop).start(std::move(options), on_stopped));
   }
   std::vector<MetricSource> sources;

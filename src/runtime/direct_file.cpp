@@ -1,10 +1,7 @@
 #include "runtime/direct_file.h"
 
 #include <fcntl.h>
-#include <linux/fiemap.h>
-#include <linux/fs.h>
 #include <sys/file.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -12,6 +9,7 @@
 
 #include "common/log.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/file_extents.h"
 #include "runtime/file_system.h"
 #include "runtime/loop_context.h"
 #include "runtime/send_queue.h"
@@ -27,26 +25,6 @@ using FileStatus = struct statx;
 // Asking for a timestamp too would make the kernel update it, and the inode, at the next write.
 bool read_status(const std::string& path, FileStatus& status) {
   return statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_SIZE, &status) == 0;
-}
-
-// Whether every byte of the range has a disk block that no other file shares.
-bool is_range_allocated(const FileDescriptor& file, uint64_t offset_bytes, uint64_t size_bytes) {
-  const uint64_t end_bytes = offset_bytes + size_bytes;
-  while (offset_bytes < end_bytes) {
-    alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
-    auto* map = reinterpret_cast<fiemap*>(storage.data());
-    map->fm_start = offset_bytes;
-    map->fm_length = end_bytes - offset_bytes;
-    map->fm_extent_count = 1;
-    if (ioctl(file.get(), FS_IOC_FIEMAP, map) != 0 || map->fm_mapped_extents == 0) return false;
-    const fiemap_extent& extent = map->fm_extents[0];
-    if (extent.fe_logical > offset_bytes ||
-        (extent.fe_flags & (FIEMAP_EXTENT_UNKNOWN | FIEMAP_EXTENT_SHARED)) != 0) {
-      return false;
-    }
-    offset_bytes = extent.fe_logical + extent.fe_length;
-  }
-  return true;
 }
 
 struct FileState {
@@ -225,15 +203,6 @@ class DirectFile final : public File {
   std::shared_ptr<FileState> state_;
   uint64_t initial_size_bytes_;
 };
-
-// With copy-on-write, an overwrite needs new space, so File::allocate would reserve nothing. btrfs
-// changes the flag only for an empty file, and other file systems reject it.
-void disable_copy_on_write(const FileDescriptor& file) {
-  int flags = 0;
-  if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0) return;
-  flags |= FS_NOCOW_FL;
-  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
-}
 
 }  // namespace
 

@@ -166,7 +166,10 @@ ControlSession::Handlers DiskService::make_control_handlers() {
     heartbeat.set_lacks_spare_space(get_space_shortage() != SpaceShortage::kNone);
     heartbeat.set_unreserved_bytes(spare_space_.get_unreserved_bytes());
     heartbeat.set_claimed_bytes(spare_space_.get_claimed_bytes());
-    heartbeat.set_quarantined_bytes(options_.get_quarantined_bytes());
+    const FileSystemSpace space = options_.get_file_system_space();
+    heartbeat.set_quarantined_bytes(space.quarantined_bytes);
+    if (space.free_bytes < options_.capacity_bytes)
+      heartbeat.set_file_system_free_bytes(space.free_bytes);
     heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
                                   !is_bug_seeded("lagging_disk_is_candidate"));
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());

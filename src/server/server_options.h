@@ -15,6 +15,13 @@ namespace buddy {
 // Separates the name of a quarantined store from its random suffix.
 inline constexpr std::string_view kQuarantineInfix = ".quarantined-";
 
+// One event loop's share.
+struct FileSystemSpace {
+  // The part of the capacity that quarantined stores occupy.
+  uint64_t quarantined_bytes = 0;
+  uint64_t free_bytes = UINT64_MAX;
+};
+
 // The settings of one event loop of a storage server. Loops share only the name and the location.
 struct ServerOptions {
   std::string name;
@@ -37,8 +44,7 @@ struct ServerOptions {
   std::string mount_point;  // Of the store's file system.
   uint64_t capacity_bytes = 0;
   uint64_t cache_bytes = 64 * kMiB;
-  // Returns the part of capacity_bytes that quarantined stores occupy.
-  std::function<uint64_t()> get_quarantined_bytes = [] { return 0; };
+  std::function<FileSystemSpace()> get_file_system_space = [] { return FileSystemSpace(); };
 
   StoreOptions make_store_options() const {
     return {.path = store_path,

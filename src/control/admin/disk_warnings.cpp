@@ -13,6 +13,8 @@ namespace buddy {
 namespace {
 
 constexpr size_t kMaxWarningCount = 10;
+// A file system is nearly full once its free space is below this share of the stored data.
+constexpr uint64_t kMinFreePercentOfData = 25;
 
 void add_warnings(const char* code, const std::vector<std::string>& warnings,
                   proto::ClusterStatus& status) {
@@ -231,6 +233,33 @@ void describe_quarantined_space(const ClusterState& state, const HeartbeatMonito
         format_size(quarantined_bytes), name));
   }
   add_warnings("quarantine_space_low", warnings, status);
+}
+
+void describe_file_system_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                proto::ClusterStatus& status) {
+  std::vector<std::string> warnings;
+  for (const auto& [name, server] : state.servers) {
+    uint64_t free_bytes = 0;
+    uint64_t used_bytes = 0;
+    uint64_t capacity_bytes = 0;
+    for (const DiskId id : server.disks) {
+      const Disk& disk = *state.disks.find(id);
+      if (!monitor.is_alive(disk)) continue;
+      const DiskStatus& disk_status = monitor.get_status(disk);
+      free_bytes += std::min(disk_status.file_system_free_bytes, disk.capacity_bytes);
+      used_bytes += disk_status.used_bytes;
+      capacity_bytes += disk.capacity_bytes;
+    }
+    if (used_bytes + free_bytes >= capacity_bytes ||
+        free_bytes >= used_bytes / 100 * kMinFreePercentOfData) {
+      continue;
+    }
+    warnings.push_back(fmt::format(
+        "the file system of server {} has only {} free, although its volumes use {} of a capacity "
+        "of {}: free or add space there, or delete volumes, before writes fail",
+        name, format_size(free_bytes), format_size(used_bytes), format_size(capacity_bytes)));
+  }
+  add_warnings("file_system_space_low", warnings, status);
 }
 
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status) {

@@ -26,6 +26,10 @@ void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& 
 // or `status` has the finding recovery_lacks_space.
 void describe_quarantined_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                                 proto::ClusterStatus& status);
+// Adds a warning for each of the first few servers whose file system is nearly full, and will fill
+// before their capacity does.
+void describe_file_system_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose registration is being refused.
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status);
 

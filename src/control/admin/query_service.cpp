@@ -375,6 +375,7 @@ proto::ClusterStatus QueryService::get_status() {
     describe_refusals(leader_->registrar, status);
     leader_->planner.describe_recovery(status);
     describe_quarantined_space(state_, monitor_, status);
+    describe_file_system_space(state_, monitor_, status);
   }
   status.mutable_control()->set_leader(state_.leader_name);
   HealthEvidence evidence = describe_control_plane(status);

@@ -26,6 +26,7 @@ struct DiskStatus {
   uint64_t unreserved_bytes = 0;   // The part of used_bytes without a reservation.
   uint64_t quarantined_bytes = 0;  // The part of the capacity that quarantined stores occupy.
   uint64_t claimed_bytes = 0;      // What the copies have reserved or filled.
+  uint64_t file_system_free_bytes = UINT64_MAX;  // This disk's share.
   uint64_t rate_lease_number = 0;
   // Heartbeat::sent_time, on the server's own clock.
   int64_t heartbeat_sent_time = 0;

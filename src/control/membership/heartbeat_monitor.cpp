@@ -101,6 +101,8 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.unreserved_bytes = heartbeat.unreserved_bytes();
   entry.status.claimed_bytes = heartbeat.claimed_bytes();
   entry.status.quarantined_bytes = std::min(heartbeat.quarantined_bytes(), disk->capacity_bytes);
+  entry.status.file_system_free_bytes =
+      heartbeat.has_file_system_free_bytes() ? heartbeat.file_system_free_bytes() : UINT64_MAX;
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
   if (entry.status.is_lagging) entry.status.last_lag_time = now;

@@ -1,4 +1,4 @@
-#include "daemon/quarantine_monitor.h"
+#include "daemon/space_monitor.h"
 
 #include <sys/stat.h>
 
@@ -14,7 +14,7 @@ constexpr Duration kMeasurementInterval = 1s;
 
 }  // namespace
 
-QuarantineMonitor::QuarantineMonitor(ServerOptions options) : options_(std::move(options)) {
+SpaceMonitor::SpaceMonitor(ServerOptions options) : options_(std::move(options)) {
   measure_usage();
   thread_ = std::jthread([this](const std::stop_token& stop) {
     std::mutex mutex;
@@ -26,10 +26,11 @@ QuarantineMonitor::QuarantineMonitor(ServerOptions options) : options_(std::move
   });
 }
 
-void QuarantineMonitor::measure_usage() try {
+void SpaceMonitor::measure_usage() try {
   const auto directory = std::filesystem::path(options_.store_path).parent_path();
   uint64_t quarantined_bytes = 0;
   uint64_t usable_bytes = std::filesystem::space(directory).available;
+  free_bytes_ = usable_bytes / options_.loop_count;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     struct stat status {};
     if (lstat(entry.path().c_str(), &status) != 0) continue;  // It has just been moved.
@@ -39,7 +40,7 @@ void QuarantineMonitor::measure_usage() try {
   }
   const uint64_t missing_bytes =
       subtract_saturating(options_.capacity_bytes * options_.loop_count, usable_bytes);
-  bytes_per_loop_ = std::min(quarantined_bytes, missing_bytes) / options_.loop_count;
+  quarantined_bytes_ = std::min(quarantined_bytes, missing_bytes) / options_.loop_count;
 } catch (const std::filesystem::filesystem_error& error) {
   // The previous result stays in effect. The store reports a failed disk.
   log_event(LogLevel::kDebug, "data_directory_unreadable", "reason=\"{}\"", error.what());
