@@ -374,6 +374,10 @@ def kill_every_process(testbed):
         # 7 s without a gateway, that backoff alone would exceed the stall bound.
         testbed.guest_gateway.start()
         testbed.cluster.up()
+        # The kill can tear one write on both members, and has ended the gateway that sent it.
+        findings = testbed.cluster.get_status()["findings"]
+        if any(finding["code"] == "truncated_copies_wait" for finding in findings):
+            testbed.cluster.run("vouch", "--force")
 
 
 @register_fault
