@@ -379,6 +379,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .connection_number = connection_number_,
                        .offset_bytes = part.offset_bytes,
                        .length_bytes = part.length_bytes + part.request->argument,
+                       .acknowledged_sequence = acknowledged_sequence_,
                        .snapshots = part.request->snapshots,
                        .operation = part.operation,
                        .flags = part.request->flags};
@@ -457,6 +458,7 @@ void VolumeSession::reset_backoff(RequestPart& served_part) {
 
 void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
   reset_backoff(*part);
+  acknowledged_sequence_ = std::max(acknowledged_sequence_, reply.committed_sequence);
   if (part->operation == Operation::kDetach && attach_.handle_detach_success(reply)) {
     return send_part(*part);
   }

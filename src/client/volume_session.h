@@ -148,6 +148,7 @@ class VolumeSession final : public ServerLink::User,
   AttachState attach_;
   MonotonicTime next_contest_report_time_{};
   uint64_t connection_number_;
+  Sequence acknowledged_sequence_ = 0;  // See ClientRequest.
   // A standby has queued the attach that precedes its first write.
   bool is_taking_over_ = false;
   MonotonicTime abandon_time_ = MonotonicTime::min();

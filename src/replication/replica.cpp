@@ -6,6 +6,7 @@
 #include "health/stall_bound.h"
 #include "replication/copy_record.h"
 #include "replication/reconfiguration/damaged_tail.h"
+#include "replication/reconfiguration/writer_evidence.h"
 #include "replication/wire_codec.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
@@ -67,6 +68,7 @@ void Replica::handle_request(PendingRequest request) {
     return;
   }
   attempt_permit_.prioritize();
+  if (is_restarted_ && view_.primary == disk_) record_writer_evidence(request);
   auto* proposal = find_role<Proposal>();
   if (proposal != nullptr && proposal->try_hold_request(request)) return;
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
@@ -87,6 +89,11 @@ void Replica::handle_request(PendingRequest request) {
                  has_backlog};
     poll();
   }
+}
+
+void Replica::record_writer_evidence(const PendingRequest& request) {
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  has_writer_evidence_ |= copy != nullptr && is_truncation_harmless(*copy, request);
 }
 
 void Replica::handle_store_progress() {
@@ -402,6 +409,7 @@ PairReport Replica::make_report() const {
           .is_restarted = is_restarted,
           .has_damaged_tail = is_restarted && find_last_damaged_sequence(
                                                   *host_.get_store().find_copy(volume_)) != 0,
+          .has_writer_evidence = is_restarted && has_writer_evidence_,
           .is_log_refused = is_log_refused_,
           .has_client_backlog = is_path_slow && has_backlog,
           .age = awaits_echo ? 0s : handover.age,

@@ -108,6 +108,7 @@ class Replica {
   void record_role_epoch(Epoch epoch);
 
   // Needs nothing unless this is a member that could propose.
+  void record_writer_evidence(const PendingRequest& request);
   PairReport make_report() const;
   // See HolderPriority::delay_report.
   MonotonicTime delay_report(Demand demand);
@@ -150,6 +151,8 @@ class Replica {
   Epoch last_role_epoch_{};
   // The other member has refused this one's log, and has not been refused since.
   bool is_log_refused_ = false;
+  // A request has shown that the truncation at this process's start lost no acknowledged entry.
+  bool has_writer_evidence_ = false;
   // This process appended the whole tail in its last role, as the primary, and committed none.
   bool is_tail_unacknowledged_ = false;
   MonotonicTime directive_expiry_{};

@@ -147,6 +147,8 @@ struct ClientRequest {
   uint64_t connection_number = 0;
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
+  // The highest ClientReply::committed_sequence that this client has received for the volume.
+  Sequence acknowledged_sequence = 0;
   SnapshotSelection snapshots;
   Operation operation{};
   uint32_t flags = 0;
@@ -205,6 +207,8 @@ struct ClientReply {
   uint64_t attach_generation = 0;
   // The number of the client that attached last.
   uint64_t owner = 0;
+  // For a successful kWrite or kZero: at least its sequence. Otherwise 0.
+  Sequence committed_sequence = 0;
   // The rest affects only the client's FlowControl.
   Duration server_time{};  // From the request's arrival until its result.
   // The part of a recent write's server_time that the network to the buddy took.

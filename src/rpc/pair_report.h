@@ -15,6 +15,7 @@ struct PairReport {
   bool is_directed = false;
   bool is_restarted = false;
   bool has_damaged_tail = false;
+  bool has_writer_evidence = false;
   bool is_log_refused = false;
   bool has_client_backlog = false;
   Duration age{};
@@ -41,6 +42,7 @@ inline void encode_report(const PairReport& report, proto::PartnerRequest& reque
   request.set_is_directed(report.is_directed);
   request.set_is_restarted(report.is_restarted);
   request.set_has_damaged_tail(report.has_damaged_tail);
+  request.set_has_writer_evidence(report.has_writer_evidence);
   request.set_is_log_refused(report.is_log_refused);
   request.set_has_client_backlog(report.has_client_backlog);
   request.set_age_milliseconds(static_cast<uint32_t>(std::min<Duration>(report.age, 1h) / 1ms));
@@ -54,6 +56,7 @@ inline PairReport decode_report(const proto::PartnerRequest& request) {
           .is_directed = request.is_directed(),
           .is_restarted = request.is_restarted(),
           .has_damaged_tail = request.has_damaged_tail(),
+          .has_writer_evidence = request.has_writer_evidence(),
           .is_log_refused = request.is_log_refused(),
           .has_client_backlog = request.has_client_backlog(),
           .age = 1ms * request.age_milliseconds(),

@@ -246,9 +246,9 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       state.record += get_text(operation);
       return true;
     case kSetTruncated:
+      state.lacks_only_writes = Truncation{first} == Truncation::kOnlyWrites &&
+                                (state.lacks_only_writes || !state.is_truncated);
       state.is_truncated = Truncation{first} != Truncation::kNone;
-      if (Truncation{first} != Truncation::kPossibleLoss)
-        state.has_proven_loss = state.is_truncated;
       return true;
     case kRelease:
       release_copy(copy, Epoch{first});
@@ -399,7 +399,7 @@ void CopyTable::freeze_state(Manifest& manifest) {
     describe_copy_record(volume, state.record, changes);
     if (state.is_truncated) {
       changes.push_back(describe_truncation(
-          volume, state.has_proven_loss ? Truncation::kProvenLoss : Truncation::kPossibleLoss));
+          volume, state.lacks_only_writes ? Truncation::kOnlyWrites : Truncation::kAnyChange));
     }
     if (!state.snapshots.empty()) describe_snapshots(volume, state.snapshots, changes);
     describe_fill(volume, state.fill_fence, state.fill_progress, changes);

@@ -159,13 +159,13 @@ enum class OperationCode : uint16_t {
   kSetAttachReservation,
   kAppendClientRecords,  // text_bytes bytes of the same attachment's client_records
   kAppendDamaged,        // sequence, first_block, block_count
-  kSetTruncated,         // Truncation. Only kNone lowers the copy's value.
+  kSetTruncated,         // Truncation. kOnlyWrites does not replace kAnyChange.
 };
 
 enum class Truncation : uint64_t {
   kNone = 0,
-  kPossibleLoss,  // CopyState::is_truncated
-  kProvenLoss,    // Also CopyState::has_proven_loss
+  kAnyChange = 1,   // CopyState::is_truncated. Version 4 also stores 2 for it.
+  kOnlyWrites = 3,  // Also CopyState::lacks_only_writes
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

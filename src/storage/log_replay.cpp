@@ -40,7 +40,7 @@ class LogReplay {
   Task<> check_readable(Location first, uint64_t block_count, bool is_batch_confirmed);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
-  std::vector<VolumeId> list_truncated_volumes() const;
+  std::map<VolumeId, Truncation> list_truncations() const;
 
   Engine& engine_;
   const Superblock& superblock_;
@@ -198,37 +198,35 @@ Task<ReplayedLog> LogReplay::replay_batches() {
          (log_.end.batch_number < sealed_batch_end_ || !is_torn(unapplied_batches_.front()))) {
     co_await apply_oldest_batch();
   }
-  log_.truncated_volumes = list_truncated_volumes();
-  if (!log_.truncated_volumes.empty()) {
-    const bool is_proven =
-        log_.end.batch_number < sealed_batch_end_ ||
-        (lacks_truncation_group_ && superblock_.truncation == Truncation::kProvenLoss);
-    log_.truncation = is_proven ? Truncation::kProvenLoss : Truncation::kPossibleLoss;
-  }
+  log_.truncations = list_truncations();
   co_return std::move(log_);
 }
 
-std::vector<VolumeId> LogReplay::list_truncated_volumes() const {
-  std::vector<VolumeId> volumes = engine_.copies.list_volumes();
-  if (lacks_truncation_group_ || has_header_gap_) return volumes;
+std::map<VolumeId, Truncation> LogReplay::list_truncations() const {
+  std::map<VolumeId, Truncation> all_copies;
+  for (const VolumeId volume : engine_.copies.list_volumes())
+    all_copies.emplace_hint(all_copies.end(), volume, Truncation::kAnyChange);
+  if (lacks_truncation_group_ || has_header_gap_) return all_copies;
   std::vector<Operation> dropped = operations_;
   for (const Batch& batch : unapplied_batches_)
     std::ranges::copy(batch.header.operations, std::back_inserter(dropped));
   uint64_t missing_batch_number = log_.end.batch_number + unapplied_batches_.size();
   for (const auto& [batch_number, operations] : intents_) {
     if (batch_number < missing_batch_number) continue;
-    if (batch_number > missing_batch_number++) return volumes;
+    if (batch_number > missing_batch_number++) return all_copies;
     std::ranges::copy(operations, std::back_inserter(dropped));
   }
   // Only complete mutations are reported as durable, and watermarks never are.
   while (!dropped.empty() && dropped.back().commit != Commit::kMutation) dropped.pop_back();
-  std::set<VolumeId> changed_volumes;
+  std::map<VolumeId, Truncation> truncations;
   for (const Operation& operation : dropped) {
-    if (operation.code != OperationCode::kAdvanceWatermark)
-      changed_volumes.insert(operation.volume);
+    using enum OperationCode;
+    if (operation.code == kAdvanceWatermark || !all_copies.contains(operation.volume)) continue;
+    const auto entry = truncations.emplace(operation.volume, Truncation::kOnlyWrites).first;
+    if (operation.code != kAppendWrite && operation.code != kAppendZero)
+      entry->second = Truncation::kAnyChange;
   }
-  std::erase_if(volumes, [&](VolumeId volume) { return !changed_volumes.contains(volume); });
-  return volumes;
+  return truncations;
 }
 
 Task<> LogReplay::apply_oldest_batch() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "storage/engine.h"
 
 namespace buddy::storage {
@@ -11,8 +13,7 @@ struct ReplayedLog {
   // The encoding of the last batch's header, unless that has a second copy.
   Buffer last_header;
   // The existing copies for which CopyState::is_truncated must be set.
-  std::vector<VolumeId> truncated_volumes;
-  Truncation truncation = Truncation::kNone;  // Of those copies.
+  std::map<VolumeId, Truncation> truncations;
 };
 
 // Applies every complete group from the superblock's log_start on. Tail entries get no data.

@@ -107,7 +107,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   engine.run_output.next_checksum_seed =
       compute_checksum(encode_struct(superblock.session), superblock.log_secret);
   superblock.session_first_batch = log.end.batch_number;
-  superblock.truncation = log.truncation;
+  superblock.truncation = log.truncations.empty() ? Truncation::kNone : Truncation::kAnyChange;
   const bool needs_migration = !manifest.tree_roots.empty() || !manifest.dropped_subtrees.empty();
   if (!needs_migration) co_await engine.write_superblocks();
 
@@ -128,8 +128,8 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   engine.device.enable_write_retries();
   engine.device.enable_read_retries();
   Changes changes;
-  for (const VolumeId volume : log.truncated_volumes)
-    changes.push_back(describe_truncation(volume, log.truncation));
+  for (const auto& [volume, truncation] : log.truncations)
+    changes.push_back(describe_truncation(volume, truncation));
   if (!changes.empty()) engine.commit_changes(changes, Commit::kBackground);
   if (!log.last_header.empty()) engine.confirm_log();
 }

@@ -98,9 +98,8 @@ struct CopyState {
   // Recovery has dropped a mutation that may have been reported as durable, because damage to the
   // log's last batches looks like a torn write. Lasts until clear_truncation or a release.
   bool is_truncated = false;
-  // With is_truncated: a batch that had been durable is missing, which no crash can cause. Its
-  // header is lost too, so it may have changed any copy.
-  bool has_proven_loss = false;
+  // With is_truncated: every dropped mutation is known, and only appended a write or a zeroing.
+  bool lacks_only_writes = false;
 
   Sequence get_last_sequence() const { return watermark + tail.size(); }
 };
@@ -254,7 +253,7 @@ class Store {
   // that of this call, so the tail of a later proposal never changes.
   virtual void reload_tail(VolumeId volume) = 0;
 
-  // Resets CopyState::is_truncated and has_proven_loss if they are set.
+  // Resets CopyState::is_truncated and lacks_only_writes if they are set.
   virtual void clear_truncation(VolumeId volume) = 0;
 
   // The fill target's step: stores each block of `extents`, in any order, unless a higher version

@@ -66,7 +66,7 @@ class StoreDamageTest : public StoreTestBase {
     }
   }
 
-  void expect_mark_after_interrupted_opening(bool CopyState::*mark) {
+  void expect_mark_after_interrupted_opening(bool may_lack_only_writes) {
     const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
     get_disk().set_conditions({.minimum_latency = 1ms, .maximum_latency = 1ms});
     for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
@@ -76,7 +76,9 @@ class StoreDamageTest : public StoreTestBase {
       world.run_for(delay);
       lose_power();
       ASSERT_TRUE(open_store());
-      EXPECT_TRUE(store->find_copy(kVolume)->*mark) << delay.count();
+      EXPECT_TRUE(store->find_copy(kVolume)->is_truncated) << delay.count();
+      EXPECT_LE(store->find_copy(kVolume)->lacks_only_writes, may_lack_only_writes)
+          << delay.count();
     }
   }
 
@@ -119,12 +121,12 @@ TEST_F(StoreDamageTest, DroppedBatchMarksItsCopyUntilCleared) {
 
 TEST_F(StoreDamageTest, TruncationSurvivesPowerLossDuringOpening) {
   corrupt_data_block(2, 3);
-  expect_mark_after_interrupted_opening(&CopyState::is_truncated);
+  expect_mark_after_interrupted_opening(/*may_lack_only_writes=*/true);
 }
 
-TEST_F(StoreDamageTest, ProvenLossSurvivesPowerLossDuringOpening) {
+TEST_F(StoreDamageTest, UnknownLossSurvivesPowerLossDuringOpening) {
   zero_locations(find_batch(1), 6);
-  expect_mark_after_interrupted_opening(&CopyState::has_proven_loss);
+  expect_mark_after_interrupted_opening(/*may_lack_only_writes=*/false);
 }
 
 TEST_F(StoreDamageTest, LostHeaderBeforeIntactBatchMarksEveryCopy) {
@@ -186,7 +188,7 @@ TEST_F(StoreDamageTest, ErasedEndOfSealedLogMarksItsCopy) {
     zero_locations(find_data(5, sequence) - 1, 16);
     restart_after_power_loss();
     EXPECT_TRUE(store->find_copy(kVolume)->is_truncated) << idle_time.count();
-    EXPECT_TRUE(store->find_copy(kVolume)->has_proven_loss) << idle_time.count();
+    EXPECT_FALSE(store->find_copy(kVolume)->lacks_only_writes) << idle_time.count();
   }
 }
 
@@ -199,29 +201,47 @@ TEST_F(StoreDamageTest, ErasedUnsealedBatchMarksOnlyItsCopy) {
   zero_locations(find_data(5, sequence) - 1, 3);
   restart_after_power_loss();
   EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
-  EXPECT_FALSE(store->find_copy(kVolume)->has_proven_loss);
   EXPECT_FALSE(store->find_copy(kIdleVolume)->is_truncated);
+  run_checkpoint();
+  restart_after_power_loss();
+  EXPECT_TRUE(store->find_copy(kVolume)->lacks_only_writes);
+}
+
+TEST_F(StoreDamageTest, DroppedBatchWithAnotherEntryLacksMoreThanWrites) {
+  for (const EntryKind kind : {EntryKind::kAttach, EntryKind::kSnapshot}) {
+    store->clear_truncation(kVolume);
+    wait_until_durable();
+    commit_entry(kVolume, kind);
+    const Sequence sequence = write_blocks(kVolume, 5, 1);
+    wait_until_durable();
+    corrupt_data_block(5, sequence);
+    restart_after_power_loss();
+    EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
+    EXPECT_FALSE(store->find_copy(kVolume)->lacks_only_writes);
+  }
 }
 
 // The intent record of the third write confirms the second.
-TEST_F(StoreDamageTest, ProvenLossLastsUntilCleared) {
+TEST_F(StoreDamageTest, UnknownLossLastsUntilCleared) {
   zero_locations(find_batch(1), 6);
   restart_after_power_loss();
-  EXPECT_TRUE(store->find_copy(kVolume)->has_proven_loss);
+  EXPECT_FALSE(store->find_copy(kVolume)->lacks_only_writes);
   const Sequence sequence = write_blocks(kVolume, 5, 1);
   wait_until_durable();
   corrupt_data_block(5, sequence);
   restart_after_power_loss();
   run_checkpoint();
   restart_after_power_loss();
-  EXPECT_TRUE(store->find_copy(kVolume)->has_proven_loss);
+  EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
+  EXPECT_FALSE(store->find_copy(kVolume)->lacks_only_writes);
   store->clear_truncation(kVolume);
   restart_after_power_loss();
-  EXPECT_FALSE(store->find_copy(kVolume)->has_proven_loss);
+  EXPECT_FALSE(store->find_copy(kVolume)->is_truncated);
 }
 
-TEST_F(StoreDamageTest, PowerLossProvesNoLoss) {
+TEST_F(StoreDamageTest, PowerLossOftenDropsOnlyKnownWrites) {
   int truncation_count = 0;
+  int known_count = 0;
   for (int crash_count = 0; crash_count < 200; ++crash_count) {
     for (uint64_t count = 1 + world.get_random().generate_below(8); count > 0; --count) {
       write_blocks(kVolume, 0, 1 + world.get_random().generate_below(20));
@@ -229,11 +249,12 @@ TEST_F(StoreDamageTest, PowerLossProvesNoLoss) {
     }
     lose_power();
     ASSERT_TRUE(open_store());
-    ASSERT_FALSE(store->find_copy(kVolume)->has_proven_loss);
     truncation_count += store->find_copy(kVolume)->is_truncated ? 1 : 0;
+    known_count += store->find_copy(kVolume)->lacks_only_writes ? 1 : 0;
     store->clear_truncation(kVolume);
+    wait_until_durable();
   }
-  EXPECT_GT(truncation_count, 0);
+  EXPECT_GT(known_count, truncation_count / 2);
 }
 
 TEST_F(StoreDamageTest, SealOfEarlierSessionConfirmsNoLaterBatch) {

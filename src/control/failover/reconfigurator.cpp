@@ -201,6 +201,8 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     return tl::unexpected(wait_delay);
   }
 
+  if (report.pair.has_writer_evidence && try_clear_truncation(volume, sender))
+    return tl::unexpected(kMinWaitRetryDelay);
   // The loss of the partner does not bring back what the sender's recovery has dropped.
   if (other.is_lost && report.pair.is_restarted && sender.is_truncated(volume))
     return tl::unexpected(kMaxWaitRetryDelay);
@@ -245,6 +247,22 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     }
   }
   return tl::unexpected(is_serving && !awaits_probes ? kReportRepeatInterval : kMaxWaitRetryDelay);
+}
+
+// A fill may have skipped a block because of a dropped write that was committed, but whose reply
+// was lost. A queued restart has truncations of its own.
+bool Reconfigurator::try_clear_truncation(const Volume& volume, const Disk& disk) {
+  if (!disk.is_truncated(volume) || !volume.has_only_complete_members() ||
+      context_.has_pending_change(disk)) {
+    return false;
+  }
+  log_event(LogLevel::kInfo, "truncation_harmless", "volume={} server={}", volume.name,
+            disk.server->name);
+  proto::LogEntry entry;
+  entry.mutable_clear_truncation()->set_volume(to_integer(volume.id));
+  entry.mutable_clear_truncation()->set_disk(disk.index);
+  context_.add_volume_entry(volume.id, std::move(entry));
+  return true;
 }
 
 Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& sender,

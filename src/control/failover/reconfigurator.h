@@ -70,6 +70,8 @@ class Reconfigurator {
                                   const proto::PartnerRequest& request,
                                   const proto::ServerMessage& message);
   // Also stores `report` for the other member's next request.
+  // Acts on PairReport::has_writer_evidence. Returns whether it has queued an entry.
+  bool try_clear_truncation(const Volume& volume, const Disk& disk);
   Situation describe_situation(const Volume& volume, const Disk& sender,
                                const MemberReport& report);
   Member describe_member(const Volume& volume, const Disk& disk) const;

@@ -178,7 +178,7 @@ struct Disk {
   }
 
   // Whether this member and `partner` may both lack an acknowledged write. Their volume gets no
-  // configuration until a forced vouch.
+  // configuration until a forced vouch, or the evidence of its writer.
   bool may_share_loss(const Disk& partner, const Volume& volume) const {
     return volume.has_started() && is_truncated(volume) && partner.is_truncated(volume);
   }

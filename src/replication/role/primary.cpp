@@ -7,6 +7,7 @@
 #include "health/stall_bound.h"
 #include "replication/block_range.h"
 #include "replication/lineage/snapshot_list.h"
+#include "replication/reconfiguration/writer_evidence.h"
 #include "replication/spare_space.h"
 
 namespace buddy {
@@ -375,6 +376,8 @@ void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
 ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus status) const {
   ClientReply reply = fence_.make_reply(status, get_epoch());
   const MonotonicTime now = host_.get_runtime().get_time();
+  if (status == ReplyStatus::kOk && is_block_change(request.header.operation))
+    reply.committed_sequence = log_.get_copy().watermark;
   reply.server_time = now - request.arrival_time;
   reply.advice = host_.get_disk_scheduler().get_advice(request.header.volume, now);
   if (!is_query(request.header.operation)) {

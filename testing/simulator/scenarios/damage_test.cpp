@@ -454,12 +454,34 @@ class ErasedBatchTest : public TruncatedCopyTest {
   void SetUp() override { start_without_scrub(/*wait_seconds=*/900); }
 
   void erase_last_write(Duration idle_time) {
+    erase_batches([&] {
+      ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+      cluster->run_for(idle_time);
+      expect_loss_of_block();
+    });
+  }
+
+  // Both members have stored the write, but the client has no reply.
+  void erase_unacknowledged_write(const std::function<void()>& before_restart = [] {}) {
+    erase_batches([&] {
+      const auto get_position = [](const SimulatedServer* member) {
+        return member->list_stores().front()->get_durable_position();
+      };
+      const std::array positions = {get_position(old_primary), get_position(old_buddy)};
+      submit_write(kBlock);
+      ASSERT_TRUE(cluster->run_until([&] { return get_position(old_buddy) > positions[1]; }));
+      partition_processes(*old_primary, get_client());
+      ASSERT_TRUE(cluster->run_until([&] { return get_position(old_primary) > positions[0]; }));
+      before_restart();
+    });
+  }
+
+  // Restarts both members with only the intent records of what `append_entries` has written.
+  void erase_batches(const std::function<void()>& append_entries) {
     // A heartbeat with the write's position would get the stores quarantined.
     for (SimulatedServer* member : {old_primary, old_buddy}) isolate_from_controllers(*member);
     const std::array old_files = {get_store_file(*old_primary), get_store_file(*old_buddy)};
-    ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
-    cluster->run_for(idle_time);
-    expect_loss_of_block();
+    append_entries();
     old_epoch = get_epoch();
     for (SimulatedServer* member : {old_primary, old_buddy}) {
       cluster->crash_server(*member);
@@ -497,6 +519,29 @@ TEST_F(ErasedBatchTest, WaitOutlastsARestore) {
 
 TEST_F(ErasedBatchTest, UnsealedWriteIsGivenUpOnlyByAForcedVouch) {
   erase_last_write(0ms);
+  expect_wait_until_forced_vouch();
+}
+
+TEST_F(ErasedBatchTest, WriterOfAnErasedWriteReleasesNothing) {
+  erase_last_write(0ms);
+  submit_write(kBlock + 1);
+  cluster->run_for(10s);
+  expect_wait_until_forced_vouch();
+}
+
+TEST_F(ErasedBatchTest, WriterOfAnUnacknowledgedWriteReleasesThePair) {
+  erase_unacknowledged_write();
+  EXPECT_GT(get_epoch(), old_epoch);
+  EXPECT_EQ(list_waiting_disks().disks_size(), 0);
+  EXPECT_TRUE(read_block(kBlock));
+  expect_convergence();
+}
+
+TEST_F(ErasedBatchTest, RestartedWriterReleasesNothing) {
+  erase_unacknowledged_write([&] { get_client().lose_power(); });
+  get_client().start();
+  get_client().attach_volume(volume, cluster->get_volume(volume).name, /*is_forced=*/true);
+  cluster->run_for(10s);
   expect_wait_until_forced_vouch();
 }
 

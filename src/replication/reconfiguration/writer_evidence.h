@@ -1,0 +1,19 @@
+#pragma once
+
+// A truncated copy cannot tell whether the writes that it has dropped were acknowledged. Their
+// client can, if it is the only one that could have sent them, and has not restarted.
+
+#include "replication/replica_host.h"
+
+namespace buddy {
+
+// The reply to such a request carries ClientReply::committed_sequence.
+constexpr bool is_block_change(Operation operation) {
+  return operation == Operation::kWrite || operation == Operation::kZero;
+}
+
+// Whether `request` shows that the truncated `copy` of a primary has every acknowledged entry. Only
+// the primary may ask: a client has one channel to it, so no earlier reply can still arrive.
+bool is_truncation_harmless(const CopyState& copy, const PendingRequest& request);
+
+}  // namespace buddy
