@@ -133,6 +133,11 @@ AccessDecision check_write(const Table& table, ClientId client, VolumeAccess acc
                                                      : AccessDecision::kNeedsPromotion;
 }
 
+bool is_only_writer(const Table& table, ClientId client, VolumeAccess access) {
+  const Entry* entry = find_user(table, client, access);
+  return entry != nullptr && entry->role() == Entry::WRITER;
+}
+
 // A4, B3 and B5.
 Table admit_first_write(Table table, VolumeAccess access) {
   const std::vector<Entry*> entries = select_entries(

@@ -64,6 +64,9 @@ AccessDecision check_read(const proto::AttachmentTable& table, ClientId client,
 AccessDecision check_write(const proto::AttachmentTable& table, ClientId client,
                            VolumeAccess access);
 
+// Whether every write that follows `table` in the log, until the next table, has this access.
+bool is_only_writer(const proto::AttachmentTable& table, ClientId client, VolumeAccess access);
+
 // Requires kNeedsPromotion. With the result, the write is kAllowed.
 proto::AttachmentTable admit_first_write(proto::AttachmentTable table, VolumeAccess access);
 

@@ -181,6 +181,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (reply.status == ReplyStatus::kOk || is_data_unavailable(reply.status))
     flow_control_.handle_reply(*part, reply, context_.runtime.get_time());
   if (reply.status == ReplyStatus::kOk) {
+    acknowledged_sequence_ = std::max(acknowledged_sequence_, reply.committed_sequence);
     handle_success(part, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status, payload);
@@ -381,6 +382,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .read_count = read_count_,
                        .offset_bytes = part.offset_bytes,
                        .length_bytes = part.length_bytes + request.argument,
+                       .acknowledged_sequence = acknowledged_sequence_,
                        .snapshots = request.snapshots,
                        .operation = part.operation,
                        .flags = request.flags};

@@ -28,7 +28,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       options_(options),
       store_(store),
       on_rejected_(std::move(on_rejected)),
-      poll_timer_(runtime.create_timer([this] { replicas_.poll(); })),
+      poll_sweep_(runtime, [this](VolumeId first) { return replicas_.poll_slice(first); }),
       tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
       links_(make_link_context(), addresses_),
       clients_(runtime, store.get_disk_id(),
@@ -166,7 +166,10 @@ ControlSession::Handlers DiskService::make_control_handlers() {
     heartbeat.set_lacks_spare_space(get_space_shortage() != SpaceShortage::kNone);
     heartbeat.set_unreserved_bytes(spare_space_.get_unreserved_bytes());
     heartbeat.set_claimed_bytes(spare_space_.get_claimed_bytes());
-    heartbeat.set_quarantined_bytes(options_.get_quarantined_bytes());
+    const FileSystemSpace space = options_.get_file_system_space();
+    heartbeat.set_quarantined_bytes(space.quarantined_bytes);
+    if (space.free_bytes < options_.capacity_bytes)
+      heartbeat.set_file_system_free_bytes(space.free_bytes);
     heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
                                   !is_bug_seeded("lagging_disk_is_candidate"));
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
@@ -240,7 +243,7 @@ void DiskService::run_periodic_work() {
   spare_space_.update();
   update_fill_port();
   links_.update_connections();
-  replicas_.poll();
+  poll_sweep_.start_paced_sweep();
   control_.send_heartbeat();
   clients_.expire_sessions();
   copy_reporter_.send_reports_if_due();

@@ -158,7 +158,7 @@ enum class OperationCode : uint16_t {
   kSetAttachReservation,
   kAppendFormerClientRecords,  // Before version 5: text_bytes bytes of text
   kAppendDamaged,              // sequence, first_block, block_count
-  kSetTruncated,               // Truncation. Only kNone lowers the copy's value.
+  kSetTruncated,               // Truncation. kOnlyWrites does not replace kAnyChange.
   // These two have the same target as kSetAttachReservation.
   kAppendAttachmentTable,  // text_bytes bytes of text
   kSetRollbackSnapshot,    // sequence
@@ -166,8 +166,8 @@ enum class OperationCode : uint16_t {
 
 enum class Truncation : uint64_t {
   kNone = 0,
-  kPossibleLoss,  // CopyState::is_truncated
-  kProvenLoss,    // Also CopyState::has_proven_loss
+  kAnyChange = 1,   // CopyState::is_truncated. Version 4 also stores 2 for it.
+  kOnlyWrites = 3,  // Also CopyState::lacks_only_writes
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

@@ -44,7 +44,7 @@ class LogStructuredStore final : public Store {
   DiskId get_disk_id() const override { return engine_->superblock.disk_id; }
   StorePosition get_position() const override { return engine_->log.get_position(); }
   StorePosition get_durable_position() const override {
-    return engine_->log.get_durable_position();
+    return engine_->log.get_acknowledged_position();
   }
   SpaceUsage get_space_usage() const override { return scheduler_->get_space_usage(); }
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
@@ -59,6 +59,9 @@ class LogStructuredStore final : public Store {
   }
 
   std::vector<VolumeId> list_copies() const override { return engine_->copies.list_volumes(); }
+  std::optional<VolumeId> find_next_copy(VolumeId first) const override {
+    return engine_->copies.find_next_volume(first);
+  }
 
   bool can_write(uint64_t data_bytes) const override {
     return !failure_ && scheduler_->admit_write(data_bytes);

@@ -98,9 +98,8 @@ struct CopyState {
   // Recovery has dropped a mutation that may have been reported as durable, because damage to the
   // log's last batches looks like a torn write. Lasts until clear_truncation or a release.
   bool is_truncated = false;
-  // With is_truncated: a batch that had been durable is missing, which no crash can cause. Its
-  // header is lost too, so it may have changed any copy.
-  bool has_proven_loss = false;
+  // With is_truncated: every dropped mutation is known, and only appended a write or a zeroing.
+  bool lacks_only_writes = false;
 
   Sequence get_last_sequence() const { return watermark + tail.size(); }
 };
@@ -194,6 +193,8 @@ class Store {
   virtual DiskId get_disk_id() const = 0;
   // The position of the latest mutation.
   virtual StorePosition get_position() const = 0;
+  // Recovery keeps the mutations through this position, or marks the copies whose log entries it
+  // has lost. On a full file system, the evidence for that may have to wait for space.
   virtual StorePosition get_durable_position() const = 0;
   virtual SpaceUsage get_space_usage() const = 0;
   // How long the oldest unfinished device operation has been running; zero if there is none.
@@ -211,6 +212,8 @@ class Store {
   virtual const CopyState* find_copy(VolumeId volume) const = 0;
   // The volumes whose copy exists, ascending.
   virtual std::vector<VolumeId> list_copies() const = 0;
+  // The lowest of those that is at least `first`.
+  virtual std::optional<VolumeId> find_next_copy(VolumeId first) const = 0;
 
   // Back-pressure and space admission. Callers check it before each mutation that carries block
   // data, and with data_bytes = 0 before a zeroing, which a full store admits until tombstones
@@ -250,7 +253,7 @@ class Store {
   // that of this call, so the tail of a later proposal never changes.
   virtual void reload_tail(VolumeId volume) = 0;
 
-  // Resets CopyState::is_truncated and has_proven_loss if they are set.
+  // Resets CopyState::is_truncated and lacks_only_writes if they are set.
   virtual void clear_truncation(VolumeId volume) = 0;
 
   // The fill target's step: stores each block of `extents`, in any order, unless a higher version

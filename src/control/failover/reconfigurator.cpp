@@ -98,15 +98,6 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
       !verifier_.prepare_replacement(*volume, sender, request.watermark_limit())) {
     return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
   }
-  // Both recoveries may have dropped one unsealed write, which was either torn or damaged twice.
-  if (volume->is_member(candidate.id) && sender.is_truncated(*volume) &&
-      candidate.is_truncated(*volume)) {
-    log_event(LogLevel::kWarning, "writes_possibly_lost", "volume={} volume_id={} servers={},{}",
-              volume->name, id, sender.server->name, candidate.server->name);
-    proto::LogEntry entry;
-    entry.set_record_saved_tail(to_integer(id));
-    context_.add_volume_entry(id, std::move(entry));
-  }
   update_history(*volume, *grant);
   context_.add_commit(id, *grant, request.start_sequence());
   auto& counts = *context_.counts.mutable_causes(static_cast<int>(grant->cause));
@@ -210,6 +201,8 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     return tl::unexpected(wait_delay);
   }
 
+  if (report.pair.has_writer_evidence && try_clear_truncation(volume, sender))
+    return tl::unexpected(kMinWaitRetryDelay);
   // The loss of the partner does not bring back what the sender's recovery has dropped.
   if (other.is_lost && report.pair.is_restarted && sender.is_truncated(volume))
     return tl::unexpected(kMaxWaitRetryDelay);
@@ -254,6 +247,22 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     }
   }
   return tl::unexpected(is_serving && !awaits_probes ? kReportRepeatInterval : kMaxWaitRetryDelay);
+}
+
+// A fill may have skipped a block because of a dropped write that was committed, but whose reply
+// was lost. A queued restart has truncations of its own.
+bool Reconfigurator::try_clear_truncation(const Volume& volume, const Disk& disk) {
+  if (!disk.is_truncated(volume) || !volume.has_only_complete_members() ||
+      context_.has_pending_change(disk)) {
+    return false;
+  }
+  log_event(LogLevel::kInfo, "truncation_harmless", "volume={} server={}", volume.name,
+            disk.server->name);
+  proto::LogEntry entry;
+  entry.mutable_clear_truncation()->set_volume(to_integer(volume.id));
+  entry.mutable_clear_truncation()->set_disk(disk.index);
+  context_.add_volume_entry(volume.id, std::move(entry));
+  return true;
 }
 
 Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& sender,

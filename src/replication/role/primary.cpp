@@ -380,6 +380,8 @@ ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus statu
   ClientReply reply{
       .status = status, .epoch = get_epoch(), .read_count = barrier_.get_read_count()};
   const MonotonicTime now = host_.get_runtime().get_time();
+  if (status == ReplyStatus::kOk && is_modification(request.header.operation))
+    reply.committed_sequence = log_.get_copy().watermark;
   reply.server_time = now - request.arrival_time;
   reply.advice = host_.get_disk_scheduler().get_advice(request.header.volume, now);
   if (!is_query(request.header.operation)) {

@@ -4,7 +4,6 @@
 
 #include "admin/snapshot_requests.h"
 #include "checkers/durability_checker.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/damage_fixture.h"
 #include "storage/format.h"
 
@@ -395,16 +394,14 @@ TEST_F(TruncatedCopyTest, WaitsForItsPartnerDespiteVouch) {
   expect_convergence();
 }
 
-TEST_F(TruncatedCopyTest, WriteThatBothMembersDropIsReported) {
-  get_client().kill();
+TEST_F(TruncatedCopyTest, WriteThatBothMembersDropIsGivenUpOnlyByAForcedVouch) {
   expect_loss_of_block();
   damage_block(*old_buddy, kBlock, /*is_unreadable=*/false);
   const Epoch epoch = get_epoch();
   old_buddy->start();
-  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }));
-  cluster->run_for(1s);
-  EXPECT_THAT(get_status().findings(),
-              testing::Contains(testing::Property(&proto::Finding::code, "writes_possibly_lost")));
+  cluster->run_for(10s);
+  EXPECT_EQ(get_epoch(), epoch);
+  expect_service_after_advised_vouch();
 }
 
 TEST_F(TruncatedCopyTest, ServesWhenThePartnersReadErrorEnds) {
@@ -457,12 +454,34 @@ class ErasedBatchTest : public TruncatedCopyTest {
   void SetUp() override { start_without_scrub(/*wait_seconds=*/900); }
 
   void erase_last_write(Duration idle_time) {
+    erase_batches([&] {
+      ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+      cluster->run_for(idle_time);
+      expect_loss_of_block();
+    });
+  }
+
+  // Both members have stored the write, but the client has no reply.
+  void erase_unacknowledged_write(const std::function<void()>& before_restart = [] {}) {
+    erase_batches([&] {
+      const auto get_position = [](const SimulatedServer* member) {
+        return member->list_stores().front()->get_durable_position();
+      };
+      const std::array positions = {get_position(old_primary), get_position(old_buddy)};
+      submit_write(kBlock);
+      ASSERT_TRUE(cluster->run_until([&] { return get_position(old_buddy) > positions[1]; }));
+      partition_processes(*old_primary, get_client());
+      ASSERT_TRUE(cluster->run_until([&] { return get_position(old_primary) > positions[0]; }));
+      before_restart();
+    });
+  }
+
+  // Restarts both members with only the intent records of what `append_entries` has written.
+  void erase_batches(const std::function<void()>& append_entries) {
     // A heartbeat with the write's position would get the stores quarantined.
     for (SimulatedServer* member : {old_primary, old_buddy}) isolate_from_controllers(*member);
     const std::array old_files = {get_store_file(*old_primary), get_store_file(*old_buddy)};
-    ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
-    cluster->run_for(idle_time);
-    expect_loss_of_block();
+    append_entries();
     old_epoch = get_epoch();
     for (SimulatedServer* member : {old_primary, old_buddy}) {
       cluster->crash_server(*member);
@@ -500,8 +519,30 @@ TEST_F(ErasedBatchTest, WaitOutlastsARestore) {
 
 TEST_F(ErasedBatchTest, UnsealedWriteIsGivenUpOnlyByAForcedVouch) {
   erase_last_write(0ms);
-  check_known_failure(get_epoch() == old_epoch, "a power loss can leave the same bytes");
-  EXPECT_TRUE(cluster->get_state().volumes_with_saved_tail.contains(volume));
+  expect_wait_until_forced_vouch();
+}
+
+TEST_F(ErasedBatchTest, WriterOfAnErasedWriteReleasesNothing) {
+  erase_last_write(0ms);
+  submit_write(kBlock + 1);
+  cluster->run_for(10s);
+  expect_wait_until_forced_vouch();
+}
+
+TEST_F(ErasedBatchTest, WriterOfAnUnacknowledgedWriteReleasesThePair) {
+  erase_unacknowledged_write();
+  EXPECT_GT(get_epoch(), old_epoch);
+  EXPECT_EQ(list_waiting_disks().disks_size(), 0);
+  EXPECT_TRUE(read_block(kBlock));
+  expect_convergence();
+}
+
+TEST_F(ErasedBatchTest, RestartedWriterReleasesNothing) {
+  erase_unacknowledged_write([&] { get_client().lose_power(); });
+  get_client().start();
+  get_client().attach_volume(volume, cluster->get_volume(volume).name, /*is_forced=*/true);
+  cluster->run_for(10s);
+  expect_wait_until_forced_vouch();
 }
 
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
