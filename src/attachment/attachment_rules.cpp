@@ -36,6 +36,7 @@ proto::AttachmentResult make_result(const Table& table, const Result<const Entry
   proto::AttachmentResult result;
   Table& visible = *result.mutable_table() = table;
   visible.clear_recent_changes();
+  visible.clear_ended_names();
   for (Entry& entry : *visible.mutable_attachments()) entry.clear_token();
   if (!outcome) {
     result.set_error_code(to_integer(outcome.error().code));

@@ -287,6 +287,17 @@ TEST_F(HandoverTest, TokenMigratesAfterAFailedAttempt) {
   EXPECT_EQ(write(open_token(token, make_peer(3))), kAllowed);
 }
 
+TEST_F(HandoverTest, DetachOfAReplacedSourceSucceeds) {
+  create_token("name: 'one'");
+  const Outcome destination =
+      open_token(create_token("name: 'two' source_name: 'one'"), make_peer(2));
+  EXPECT_EQ(write(destination), kAllowed);
+  EXPECT_TRUE(detach("one"));
+  EXPECT_TRUE(detach("one"));
+  EXPECT_FALSE(attach("name: 'three' replaced_name: 'one'"));
+  EXPECT_EQ(write(destination), kAllowed);
+}
+
 TEST_F(LibraryAttachmentTest, YieldsOnlyOnceItsClientIsAbsent) {
   const Outcome first = open_library(ClientId{1});
   EXPECT_EQ(open_library(ClientId{2}).error().code, ErrorCode::kAttachedElsewhere);

@@ -149,7 +149,7 @@ class ChangeRules {
         existing != nullptr && request.replaced_name() != request.name()) {
       return repeat_attach(*existing, request);
     }
-    if (!request.replaced_name().empty()) {
+    if (!request.replaced_name().empty() && !has_ended(request.replaced_name())) {
       const Result<Entry*> replaced = get_by_name(request.replaced_name());
       RETURN_IF_ERROR(replaced);
       if ((*replaced)->role() == Entry::WRITER) {
@@ -179,6 +179,7 @@ class ChangeRules {
 
   // B5.
   Outcome detach(const Change::Detach& request) {
+    if (has_ended(request.name())) return nullptr;
     const Result<Entry*> entry = get_by_name(request.name());
     RETURN_IF_ERROR(entry);
     if (request.requires_successor() && (*entry)->role() != Entry::SUCCESSOR) {
@@ -411,6 +412,13 @@ class ChangeRules {
   const Entry* find_owner() const {
     const Entry* writer = find_by_role(table_, Entry::WRITER);
     return writer != nullptr ? writer : find_by_role(table_, Entry::SHARED_WRITER);
+  }
+
+  // A migration's source can end at any time, and a command may be repeated. A name that has not
+  // existed lately is an error, because the operator would take a misspelled one for fenced.
+  bool has_ended(const std::string& name) const {
+    return find_by_name(table_, name) == nullptr &&
+           std::ranges::count(table_.ended_names(), name) != 0;
   }
 
   const Entry* find_fenced(const std::string& name) const {

@@ -9,6 +9,8 @@ namespace buddy {
 
 using Entry = proto::Attachment;
 
+constexpr int kEndedNameCount = 4;
+
 void assign_writer(proto::AttachmentTable& table, Entry& entry, Entry::Role role) {
   CHECK(role == Entry::WRITER || role == Entry::SHARED_WRITER);
   CHECK(find_by_role(table, Entry::WRITER) == nullptr);
@@ -28,6 +30,9 @@ void end_attachment(proto::AttachmentTable& table, const Entry& entry) {
   const auto found =
       std::ranges::find_if(entries, [&](const Entry& other) { return &other == &entry; });
   CHECK(found != entries.end());
+  auto& names = *table.mutable_ended_names();
+  if (names.size() == kEndedNameCount) names.erase(names.begin());
+  *names.Add() = entry.name();
   entries.erase(found);
 }
 

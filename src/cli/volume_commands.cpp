@@ -262,7 +262,9 @@ class ShowCommand : public VolumeCommand {
     proto::AttachmentChange inspection;
     inspection.mutable_inspect();
     Result<proto::AttachmentResult> result = make_error(ErrorCode::kUnavailable, "");
-    if (volume.state() != proto::VOLUME_UNAVAILABLE) {
+    // A volume that is unavailable for lack of space still answers.
+    if (volume.state() != proto::VOLUME_UNAVAILABLE ||
+        std::ranges::all_of(volume.copies(), &proto::CopyDescription::is_reachable)) {
       result = get_client().change_attachments(name_, inspection, kInspectionTimeout);
     }
     const proto::AttachmentTable* table = result ? &result->table() : nullptr;

@@ -49,9 +49,8 @@ TEST_F(WriterEvidenceTest, RestartedClientKnowsNothing) {
 }
 
 TEST_F(WriterEvidenceTest, WriterThatTheTailReplacesKnowsNothing) {
-  copy_.tail.push_back({.sequence = 11,
-                        .kind = EntryKind::kAttach,
-                        .attachment = make_state(4, 7)});
+  copy_.tail.push_back(
+      {.sequence = 11, .kind = EntryKind::kAttach, .attachment = make_state(4, 7)});
   EXPECT_FALSE(is_truncation_harmless(copy_, request_));
 }
 
