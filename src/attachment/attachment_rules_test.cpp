@@ -170,6 +170,15 @@ TEST_F(BareNameTest, FencedProcessIsRefusedByAnUnusedVolume) {
   EXPECT_EQ(write(open_process(2)), kAllowed);
 }
 
+TEST_F(BareNameTest, FencedProcessIsNotNewInAnotherPidNamespace) {
+  ASSERT_TRUE(detach(start_writer(1)->attachment().name()));
+  proto::AttachmentPeer peer = make_peer(2);
+  peer.mutable_process()->set_pid_namespace(7);
+  EXPECT_THAT(get_refusal(open_name(peer)), HasSubstr("another pid namespace"));
+  peer.mutable_process()->set_start_ticks(100);
+  EXPECT_EQ(write(open_name(peer)), kAllowed);
+}
+
 TEST_F(BareNameTest, UnidentifiedClientSurvivesOneBreak) {
   start_writer(kUnidentified);
   EXPECT_EQ(write(open_name(make_peer(kUnidentified, "b"))), kReadOnly);

@@ -50,6 +50,11 @@ bool is_same_process(const proto::ProcessIdentity& left, const proto::ProcessIde
          left.pid() == right.pid() && left.start_ticks() == right.start_ticks();
 }
 
+bool may_be_same_process(const proto::ProcessIdentity& left, const proto::ProcessIdentity& right) {
+  return left.boot_hash() == right.boot_hash() && left.start_ticks() == right.start_ticks() &&
+         (left.pid_namespace() != right.pid_namespace() || left.pid() == right.pid());
+}
+
 bool is_bare(const Entry& attachment) {
   return attachment.kind() == Entry::PROCESS || attachment.kind() == Entry::UNIDENTIFIED;
 }

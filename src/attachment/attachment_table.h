@@ -31,6 +31,9 @@ VolumeAccess get_volume_access(const proto::AttachmentResult& result);
 
 bool is_same_process(const proto::ProcessIdentity& left, const proto::ProcessIdentity& right);
 
+// A gateway in another pid namespace sees a process under another pid.
+bool may_be_same_process(const proto::ProcessIdentity& left, const proto::ProcessIdentity& right);
+
 // Whether its client opens the bare name.
 bool is_bare(const proto::Attachment& attachment);
 // Whether it keeps new clients from writing: a writer, a successor or a shared writer.

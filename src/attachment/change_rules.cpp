@@ -258,6 +258,15 @@ class ChangeRules {
   }
 
   Outcome open_as_new_process(const Peer& peer) {
+    if (const Entry* earlier = find_entry([&](const Entry& entry) {
+          return entry.kind() == Entry::PROCESS &&
+                 may_be_same_process(entry.process(), peer.process());
+        })) {
+      return refuse(
+          "has the attachment {1}, which may be this process as seen from another pid namespace; "
+          "use `buddy volume attach {0} --name NAME`",
+          describe_attachment(*earlier));
+    }
     // The process may be that reader, which the gateway could not identify earlier.
     const Entry* stale_reader = find_entry([](const Entry& entry) {
       return entry.kind() == Entry::UNIDENTIFIED && entry.role() == Entry::READER &&
