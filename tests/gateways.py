@@ -62,7 +62,8 @@ class Gateway:
     def join_cluster(self, cluster):
         """Takes effect at the next start."""
         self.cluster = cluster
-        self.tables["cluster"] = tomllib.loads(cluster.config.read_text())["cluster"]
+        table = self.tables["cluster"] = tomllib.loads(cluster.config.read_text())["cluster"]
+        table["key_file"] = str(cluster.directory / table["key_file"])
         self.change_settings()
 
     def change_settings(self, **settings):

@@ -4,7 +4,9 @@ Each test runs one QEMU for every path to a gateway, with and without a token, o
 """
 
 import os
+import select
 import sys
+import time
 
 import pytest
 
@@ -24,7 +26,7 @@ class Host:
     """A gateway, and its guests by the name of their volume."""
 
     def __init__(self, cluster, stack, reconnect_seconds):
-        self.cluster, self.stack = cluster, stack
+        self.cluster, self.stack, self.reconnect_seconds = cluster, stack, reconnect_seconds
         self.gateway = Gateway(cluster, name="host-a")
         tcp_server = self.gateway.add_tcp_address()
         stack.enter_context(self.gateway)
@@ -42,10 +44,19 @@ class Host:
                     start_qemu(server, reconnect_seconds, export_name))
 
     def list_successes(self, command):
-        """Returns the volumes whose guests have run the command of 4 KiB successfully."""
+        """Returns the volumes whose guests have run the command of 4 KiB successfully.
+
+        QEMU repeats a reconnect without end if it gets a read-only export instead of a refusal.
+        """
+        def has_succeeded(guest):
+            return (select.select([guest.process.stdout], [], [],
+                                  max(0, deadline - time.monotonic()))[0]
+                    and "4096/4096" in guest.read_output())
+
+        deadline = time.monotonic() + self.reconnect_seconds + 4
         for guest in self.guests.values():
             guest.send(command)
-        return {name for name, guest in self.guests.items() if "4096/4096" in guest.read_output()}
+        return {name for name, guest in self.guests.items() if has_succeeded(guest)}
 
     def list_writers(self, byte):
         return self.list_successes(f"write -P {byte} 0 4k")
@@ -191,7 +202,7 @@ def test_guest_that_has_not_written_loses_to_a_first_write(cluster, exit_stack):
         assert try_write(cluster.get_uri(name), 0x22)
     host.gateway.start()
     assert host.list_writers(0xaa) == set()
-    assert host.list_successes("read 0 4k") >= {"direct"}
+    assert host.guests["direct"].read() == 0x22
     host.check_content(0x22)
 
 

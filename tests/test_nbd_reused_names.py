@@ -74,12 +74,14 @@ def test_reader_never_continues_on_other_data(cluster, gateway, exit_stack, expo
     assert [reader.read() for reader in readers] == [None, None]
 
     check_command = ("qemu-io", "-r", "-f", "raw", "-c", "read -P 0x22 0 4k")
-    run_tool(*check_command, gateway.get_uri(export_name))
-    assert "buddy volume unlock disk" in get_refusal(proxy.get_uri(export_name))
+    run_tool(*check_command, cluster.get_uri(export_name))
+    for server in (gateway, proxy):  # Each may be the reconnect of the unidentified reader.
+        assert "buddy volume unlock disk" in get_refusal(server.get_uri(export_name))
     for reader in readers:
         reader.kill()
     cluster.run("volume", "unlock", "disk", "--force")
-    run_tool(*check_command, proxy.get_uri(export_name))
+    for server in (gateway, proxy):
+        run_tool(*check_command, server.get_uri(export_name))
 
 
 @shared_cluster
@@ -151,9 +153,10 @@ def test_damaged_markers_admit_no_client_of_a_deleted_volume(cluster, gateway):
 
 
 @shared_cluster
-def test_running_gateway_replaces_its_lost_state(cluster, gateway):
+def test_running_gateway_replaces_its_lost_markers(cluster, gateway):
     assert try_write(gateway.get_uri("disk"), 0x10)
-    gateway.delete_state()
+    for path in gateway.state_directory.iterdir():
+        path.unlink()
     with start_qemu(gateway) as guest:
         assert guest.write(0x11)
         gateway.kill()
