@@ -10,7 +10,7 @@ import threading
 
 import pytest
 
-from harness import BUDDY, KIB, MIB, wait_until
+from harness import BUDDY, KIB, MIB, connect_uri, wait_until
 from namespaces import in_private_namespaces
 from nbd_tools import start_tool
 from partitions import get_hosts, start_partitionable_cluster
@@ -65,7 +65,9 @@ def start_delayed_command(cluster, *arguments):
 
 
 def write_block(cluster, letter):
-    cluster.write_volume("disk", letter * BLOCK_BYTES)
+    # Unlike `volume attach`, a handshake outlasts a reservation.
+    with connect_uri(cluster.get_uri("disk")) as handle:
+        handle.pwrite(letter * BLOCK_BYTES, 0)
 
 
 def read_letter(cluster):
@@ -83,7 +85,7 @@ def create_snapshot(cluster):
 def test_delayed_deletion_spares_a_volume_that_a_client_has_written(cluster):
     cluster.create_volume("disk")
     with start_delayed_command(cluster, "volume", "delete", "disk") as finish_command:
-        with cluster.connect("disk") as handle:
+        with connect_uri(cluster.get_uri("disk")) as handle:
             handle.pwrite(b"c" * BLOCK_BYTES, 0)
             assert finish_command() != 0
     assert read_letter(cluster) == b"c"
@@ -109,12 +111,13 @@ def test_concurrent_relative_resizes_add_up(cluster):
     assert cluster.get_volume("disk")["size_bytes"] == 66 * MIB
 
 
-def test_rollback_advises_force_only_where_it_would_succeed(cluster):
+def test_rollback_advises_force_which_then_succeeds(cluster):
     create_snapshot(cluster)
-    with cluster.connect("disk") as handle:
-        handle.pwrite(b"c" * BLOCK_BYTES, 0)
-        error = cluster.run_failing("volume", "rollback", "disk@first")
-    assert "is attached to" in error and "--force" not in error
+    cluster.open_export("disk").pwrite(b"c" * BLOCK_BYTES, 0)
+    error = cluster.run_failing("volume", "rollback", "disk@first")
+    assert "is attached" in error and "--force" in error
+    cluster.run("volume", "rollback", "disk@first", "--force")
+    assert read_letter(cluster) == b"a"
 
 
 def test_snapshot_is_not_taken_after_its_command_has_failed(cluster):
@@ -132,7 +135,7 @@ def test_guest_waits_for_a_rollback_that_the_primary_has_not_received(create_clu
     primary = cluster.get_processes()[cluster.get_volume("disk")["primary"]]["host"]
 
     def replace_letter():
-        with cluster.connect("disk") as handle:
+        with connect_uri(cluster.get_uri("disk")) as handle:
             letter = handle.pread(BLOCK_BYTES, 0)[:1]
             handle.pwrite(b"c" * BLOCK_BYTES, 0)
             return letter

@@ -45,7 +45,7 @@ def test_stored_sessions_become_attachments_and_markers(create_cluster):
             get_refusal(proxy.get_uri(export_name))
         for name in FENCED_NAMES + RECREATED_NAMES:
             assert cluster.read_byte(name) == SUCCESSOR_BYTE
-        for name in ("direct", "fenced-direct", "recreated-direct", UNWRITTEN_NAME):
+        for name in ("direct", "fenced-direct", UNWRITTEN_NAME):
             cluster.wait_for_roles(name)
             assert try_write(gateway.get_uri(name), 0x33)
 

@@ -69,19 +69,19 @@ def test_adding_a_server_keeps_the_stores(scratch_directory, is_relative):
         assert set(scratch_directory.rglob("loop-0.store")) == stores
 
 
-def test_repeated_init_keeps_session_files(scratch_directory):
+def test_repeated_init_keeps_the_markers(scratch_directory):
     deployment = Deployment(scratch_directory, f"{scratch_directory}/data/{{name}}")
     address = f"{deployment.network}.1:10809"
     deployment.topology.write_text(
         deployment.topology.read_text().replace(f"unix:{scratch_directory}/nbd.sock", address))
     with deployment.start_processes(json.loads(deployment.run_init().stdout)):
         deployment.run("volume", "create", "disk", "--size", "1M")
-        with connect_uri(f"nbd://{address}/disk+guest") as handle:
+        with connect_uri(f"nbd://{address}/disk") as handle:
             handle.pwrite(os.urandom(MIB), 0)
-            session_files = set(scratch_directory.rglob("*.sessions"))
-            assert session_files
+            marker_files = set(scratch_directory.rglob("*.markers"))
+            assert marker_files
             deployment.run_init()
-            assert set(scratch_directory.rglob("*.sessions")) == session_files
+            assert set(scratch_directory.rglob("*.markers")) == marker_files
 
 
 def test_init_keeps_files_of_other_programs(scratch_directory):

@@ -219,9 +219,7 @@ def test_requests_across_the_end_of_a_smaller_parent(cluster, parent_size):
 def test_rollback_needs_a_detached_volume_and_keeps_later_snapshots(cluster):
     expected = create_history(cluster)
     with cluster.connect("disk"):
-        for options in ((), ("--force",)):
-            assert "is attached" in cluster.run_failing("volume", "rollback", "disk@first",
-                                                        *options)
+        assert "is attached" in cluster.run_failing("volume", "rollback", "disk@first")
     assert_contents(cluster, expected)
     cluster.run("volume", "rollback", "disk@first")
     assert_contents(cluster, {**expected, "disk": expected["disk@first"]})
