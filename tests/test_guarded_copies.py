@@ -23,7 +23,7 @@ def continue_from_old_store(cluster, backup):
     controllers = list(cluster.get_processes("controller"))
     store = cluster.directory / "data" / primary / "loop-0.store"
     old_store = store.with_suffix(".old")
-    with cluster.connect("disk") as handle:
+    with connect_uri(cluster.get_uri("disk")) as handle:
         handle.pwrite(bytes([1]) * MIB, 0)
         cluster.run("control", "backup", backup)
         cluster.kill(*controllers)  # They would record the store's later position.
@@ -152,7 +152,7 @@ def test_deletion_of_an_unconfirmed_volume_needs_force(create_cluster, scratch_d
     cluster.run("server-admin", "maintenance", "server-1")
     wait_until(lambda: cluster.run("volume", "create", "disk", "--size", "1M",
                                    check=False).returncode == 0, "the added server accepts copies")
-    with cluster.connect("disk") as handle:
+    with connect_uri(cluster.get_uri("disk")) as handle:
         handle.pwrite(SECTOR, 0)
         destroy_control_plane(cluster)
         cluster.destroy("server-3")

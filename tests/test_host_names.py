@@ -5,7 +5,7 @@ import socket
 import subprocess
 import time
 
-from harness import SECTOR, wait_until
+from harness import GATEWAY_NAME, SECTOR, wait_until
 from namespaces import in_private_namespaces, run_tool
 
 # One host has only an IPv6 address.
@@ -45,6 +45,7 @@ def configure_cluster(create_cluster):
             text += f'rack = "{zone}1"\nport = {port + 40 + 10 * index}\n'
     cluster = create_cluster("--no-start")
     text += f'[[gateway]]\nhost = "127.0.0.1"\nlisten = ["unix:{cluster.socket}"]\n'
+    text += f'name = "{GATEWAY_NAME}"\n'
     (cluster.directory / "topology.toml").write_text(text)
     return cluster
 

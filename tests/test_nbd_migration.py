@@ -60,8 +60,7 @@ class TokenProcedure:
         return machine
 
     def finish_migration(self):
-        # It fails if the destination's first write has removed the source.
-        self.cluster.run("volume", "detach", "disk", self.source_name, check=False)
+        self.cluster.run("volume", "detach", "disk", self.source_name)
         self.source_name = self.destination_name
 
     def abandon_migration(self):
