@@ -35,9 +35,9 @@ model covered it.
   break the invariant that no candidate exists beside a writer.
 - **Only clients of the bare name count against an unidentified peer,** not read-only tokens or the library. Otherwise
   one crashed program would make a volume read-only for TCP clients for good.
-- **`allow-handover --revoke` leaves a destination that has used the permit.** In 0.3.0 it withdrew that too. A script
-  that revokes after every migration would then race with the report of the source's exit, and could fence the running guest.
-  `detach --if-successor` is the safe form.
+- **`allow-handover --revoke` and a destination that has used the permit.** Fencing it would race with the report of the
+  source's exit, and could stop a guest that has just migrated. I first left it alone, but that silently took from released
+  scripts the protection that they had. It now waits for the source's end, as in 0.3.0.
 - **Conversion.** A former tag becomes a token that is derived from its hash, so the gateway needs no state for it. A last
   writer that was no longer the holder becomes a candidate, unless it is a process whose exit will be reported, because 0.3.0
   let a new client take such a volume. A session that had not written continues as a candidate only if no attach has followed its

@@ -125,13 +125,18 @@ AccessDecision check_read(const Table& table, ClientId client, VolumeAccess acce
 
 AccessDecision check_write(const Table& table, ClientId client, VolumeAccess access) {
   const Entry* entry = find_user(table, client, access);
-  if (entry == nullptr || entry->role() == Entry::READER) {
+  if (entry == nullptr || entry->role() == Entry::READER || entry->awaits_writer_end()) {
     const bool may_read = check_read(table, client, access) == AccessDecision::kAllowed;
     return may_read ? AccessDecision::kReadOnly : AccessDecision::kFenced;
   }
   const bool is_writer = entry->role() == Entry::WRITER || entry->role() == Entry::SHARED_WRITER;
   return is_writer && !must_lock_name(table, *entry) ? AccessDecision::kAllowed
                                                      : AccessDecision::kNeedsPromotion;
+}
+
+bool may_ever_write(const Entry& attachment) {
+  return attachment.generation() != 0 &&
+         (is_owner(attachment) || attachment.role() == Entry::CANDIDATE);
 }
 
 bool is_only_writer(const Table& table, ClientId client, VolumeAccess access) {

@@ -64,6 +64,9 @@ AccessDecision check_read(const proto::AttachmentTable& table, ClientId client,
 AccessDecision check_write(const proto::AttachmentTable& table, ClientId client,
                            VolumeAccess access);
 
+// Whether check_write can allow a write of this generation, now or with a later table.
+bool may_ever_write(const proto::Attachment& attachment);
+
 // Whether every write that follows `table` in the log, until the next table, has this access.
 bool is_only_writer(const proto::AttachmentTable& table, ClientId client, VolumeAccess access);
 

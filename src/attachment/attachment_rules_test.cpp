@@ -272,6 +272,19 @@ TEST_F(HandoverTest, IdleDestinationIsProtectedOnceAnIdleSourceHasExited) {
   EXPECT_EQ(write(destination), kAllowed);
 }
 
+TEST_F(HandoverTest, RevokedDestinationWritesOnlyAfterItsSourceHasEnded) {
+  const Outcome source = start_writer(1);
+  ASSERT_TRUE(allow_handover());
+  const Outcome destination = open_destination(2);
+  Change change;
+  change.mutable_revoke_handover();
+  ASSERT_TRUE(apply(change));
+  EXPECT_EQ(write(destination), kReadOnly);
+  EXPECT_EQ(write(source), kAllowed);
+  ASSERT_TRUE(report_exit(1));
+  EXPECT_EQ(write(destination), kAllowed);
+}
+
 TEST_F(HandoverTest, PermitLapsesWithItsWriterOrTimeout) {
   start_writer(1);
   ASSERT_TRUE(allow_handover());

@@ -228,6 +228,15 @@ class ChangeRules {
     return nullptr;
   }
 
+  // B6. The successor is not fenced, because the report of its source's exit may be in flight.
+  Outcome revoke_handover() {
+    revoke_permit(table_);
+    for (Entry* successor : select_by_role(table_, Entry::SUCCESSOR)) {
+      successor->set_awaits_writer_end(successor->kind() != Entry::TOKEN);
+    }
+    return nullptr;
+  }
+
   Outcome unlock() {
     for (const Entry* entry : select_entries(table_, [](const Entry& other) {
            return other.kind() == Entry::UNIDENTIFIED || other.role() == Entry::FENCED;
@@ -504,8 +513,7 @@ Outcome apply_change(proto::AttachmentTable& table, const Change& change,
     case Change::kAllowHandover:
       return rules.allow_handover(change.allow_handover());
     case Change::kRevokeHandover:
-      revoke_permit(table);
-      return nullptr;
+      return rules.revoke_handover();
     case Change::kUnlock:
       return rules.unlock();
     case Change::KIND_NOT_SET:

@@ -15,6 +15,7 @@ void assign_writer(proto::AttachmentTable& table, Entry& entry, Entry::Role role
   CHECK(role == Entry::WRITER || role == Entry::SHARED_WRITER);
   CHECK(find_by_role(table, Entry::WRITER) == nullptr);
   entry.set_role(role);
+  entry.clear_awaits_writer_end();
   if (is_bug_seeded("candidate_survives_a_writer")) return;
   for (Entry* candidate : select_by_role(table, Entry::CANDIDATE)) {
     if (candidate->kind() == Entry::LIBRARY || is_bug_seeded("demoted_candidate_is_forgotten")) {

@@ -193,8 +193,8 @@ class AllowHandoverCommand : public AttachmentCommand {
     options.add_duration("--timeout", timeout_,
                          "Withdraw the permit if it is unused for this long");
     options.add_flag("--revoke", is_revoked_,
-                     "Withdraw an unused permit. `volume detach --if-successor` removes a "
-                     "destination that has used it");
+                     "Withdraw the permit. A destination that has used it can then write only once "
+                     "its source has ended");
   }
 
   Result<> check_arguments() const override {
@@ -206,8 +206,8 @@ class AllowHandoverCommand : public AttachmentCommand {
     proto::AttachmentChange change;
     if (is_revoked_) {
       change.mutable_revoke_handover();
-      return change_and_print(change,
-                              fmt::format("No further destination may open {}.", volume_name_));
+      return change_and_print(
+          change, fmt::format("No destination may take {} from its writer.", volume_name_));
     }
     const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(timeout_.value_or(0s)).count();
     change.mutable_allow_handover()->set_timeout_seconds(std::min<int64_t>(seconds, UINT32_MAX));

@@ -53,10 +53,7 @@ void AttachmentLog::load_state(AttachmentState state) {
   table_ = std::move(*table);
   writable_generations_.clear();
   for (const proto::Attachment& attachment : table_.attachments()) {
-    const AccessDecision decision = check_write(table_, ClientId{attachment.client()},
-                                                {attachment.generation(), table_.rollback_count()});
-    if (decision == AccessDecision::kAllowed || decision == AccessDecision::kNeedsPromotion)
-      writable_generations_.push_back(attachment.generation());
+    if (may_ever_write(attachment)) writable_generations_.push_back(attachment.generation());
   }
 }
 
