@@ -6,7 +6,7 @@ import time
 import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
-from harness import BUDDY, MIB, SECTOR, wait_until
+from harness import BUDDY, MIB, SECTOR, connect_uri, wait_until
 from test_status import get_findings
 
 
