@@ -10,6 +10,7 @@
 #include "cli/volume_size.h"
 #include "cli/volume_traffic.h"
 #include "command_line/output.h"
+#include "rpc/timing.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -208,13 +209,36 @@ class ListCommand : public AdminCommand {
                        "STATE", parse_state, format_state);
     options.add("--server", server_, "Only volumes with a copy on this server");
     options.add("--name", name_part_, "Only volumes whose name contains this");
+    options.add("--gateway", gateway_, "Only volumes with an attachment at this gateway");
   }
 
   Result<> execute() override {
+    Result<uint64_t> unreported_count = list_volumes();
+    // A new leader learns the attachments from the servers' next reports.
+    for (Duration wait{}; unreported_count.value_or(0) > 0 && wait < 2 * kReportInterval;
+         wait += 500ms) {
+      get_client().pause(500ms);
+      unreported_count = list_volumes();
+    }
+    RETURN_IF_ERROR(unreported_count);
+    is_json() ? print_json(entries_) : print_table(rows_);
+    if (*unreported_count == 0) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "the list may be incomplete, because no primary has reported the attachments "
+                      "of {} volume(s); `buddy status` shows why",
+                      *unreported_count);
+  }
+
+  // Returns the number of volumes that --gateway could not check.
+  Result<uint64_t> list_volumes() {
+    entries_.clear();
+    rows_.resize(1);
+    uint64_t unreported_count = 0;
     proto::AdminRequest request;
     proto::ListVolumes& query = *request.mutable_list_volumes();
     query.set_server(server_);
     query.set_name_part(name_part_);
+    query.set_gateway(gateway_);
     if (state_) query.set_state(*state_);
     do {
       auto reply = call(request);
@@ -223,11 +247,10 @@ class ListCommand : public AdminCommand {
         // The leader's filter ignores case.
         if (volume.name().find(name_part_) != std::string::npos) add_volume(volume);
       }
+      unreported_count += reply->volume_page().unreported_count();
       query.set_after_name(reply->volume_page().next_after_name());
     } while (!query.after_name().empty());
-
-    is_json() ? print_json(entries_) : print_table(rows_);
-    return {};
+    return unreported_count;
   }
 
   void add_volume(const proto::VolumeDescription& volume) {
@@ -249,6 +272,7 @@ class ListCommand : public AdminCommand {
   std::optional<proto::VolumeState> state_;
   std::string server_;
   std::string name_part_;
+  std::string gateway_;
   nlohmann::ordered_json entries_ = nlohmann::ordered_json::array();
   std::vector<TableRow> rows_ = {
       {"NAME", "SIZE", "STATE", "PRIMARY", "BUDDY", "RETAINED", "REASON"}};

@@ -36,7 +36,8 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_),
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
-      query_sources_{context_, registrar_, confirmer_, traffic_, volume_statistics_, planner_},
+      query_sources_{context_,           registrar_, confirmer_, traffic_,
+                     volume_statistics_, gateways_,  planner_},
       queries_(sources, &query_sources_),
       admin_(context_, change_writer_, creator_, lineages_, queries_),
       settings_timer_(runtime.create_timer([this] {
@@ -60,6 +61,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   verifier_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
   lineages_.handle_message(*sender, message);
+  gateways_.add_reports(*sender, message);
   for (const uint64_t volume : message.contested_volumes())
     routes_.push_route(VolumeId{volume}, WorkClass::kRoutes);
   volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time());
@@ -141,6 +143,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
       sessions_.announce_deleted_snapshots(context_.get_disk(copy.disk), *volume);
   } else {
     volume_statistics_.erase_volume(change.id);
+    gateways_.erase_volume(change.id);
     copies_.handle_deleted_volume(change.id,
                                   {change.former_disks.data(), change.former_disks.size()});
   }

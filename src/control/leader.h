@@ -50,6 +50,7 @@ class Leader {
   Reconfigurator reconfigurator_;
   RouteService routes_;
   VolumeStatistics volume_statistics_{context_.state};
+  VolumeGateways gateways_{context_.state};
   CopyOperations copies_;
   VolumeCreator creator_;
   VolumeConfirmer confirmer_;

@@ -247,6 +247,7 @@ void DiskService::run_periodic_work() {
   control_.send_heartbeat();
   clients_.expire_sessions();
   copy_reporter_.send_reports_if_due();
+  gateway_reporter_.send_reports_if_due();
   copy_checker_.send_durable_results();
   if (control_.is_accepted()) damage_.check_damage_if_due();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;

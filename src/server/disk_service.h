@@ -16,6 +16,7 @@
 #include "server/disk_monitor.h"
 #include "server/fill_receiver.h"
 #include "server/fill_sender.h"
+#include "server/gateway_reporter.h"
 #include "server/link_table.h"
 #include "server/spare_space_monitor.h"
 
@@ -115,6 +116,7 @@ class DiskService final : private ReplicaHost {
   Scrubber scrubber_;
   CopyChecker copy_checker_{*this, options_.store_path};
   CopyReporter copy_reporter_;
+  GatewayReporter gateway_reporter_{*this, replicas_};
   Acceptor acceptor_;
   Acceptor fill_acceptor_;
 };

@@ -261,11 +261,11 @@ class Schedule : public StoreFixture {
 
   void accept_prepare(VolumeId volume) {
     const Sequence last_sequence = model_[volume].state.get_last_sequence();
-    PreparedLog log{Epoch{++last_epoch_},
-                    random_.generate_between(0, last_sequence),
-                    random_.generate_between(last_sequence * 3 / 4, last_sequence + 20),
-                    {last_epoch_, ClientId{7}, 8, 9, static_cast<uint32_t>(last_epoch_), 0,
-                     last_epoch_ % 2, RollbackOutcome{}, std::string(last_epoch_ % 3 * 48, 'r')}};
+    PreparedLog log{
+        Epoch{++last_epoch_},
+        random_.generate_between(0, last_sequence),
+        random_.generate_between(last_sequence * 3 / 4, last_sequence + 20),
+        {std::string(last_epoch_ % 3 * 48, 'r'), last_epoch_ % 2, RollbackOutcome{}, last_epoch_}};
     uint64_t data_bytes = 0;
     for (uint64_t count = random_.generate_below(120); count > 0 && data_bytes < kMiB; --count) {
       log.tail.push_back(generate_entry(model_[volume], log.start_sequence + log.tail.size() + 1));

@@ -285,6 +285,13 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
     const VolumeHealth health = get_health(volume);
     if (request.has_state() && health.state != request.state()) continue;
     if (request.excludes_healthy() && health.state == proto::VOLUME_HEALTHY) continue;
+    if (!request.gateway().empty()) {
+      const std::optional<bool> is_attached =
+          leader_ == nullptr ? std::nullopt
+                             : leader_->gateways.is_attached(volume, request.gateway());
+      if (!is_attached) page.set_unreported_count(page.unreported_count() + 1);
+      if (!is_attached.value_or(false)) continue;
+    }
     *page.add_volumes() = describe_volume(volume, health);
   }
   return {};

@@ -8,6 +8,7 @@
 #include "control/membership/fleet_statistics.h"
 #include "control/membership/process_registry.h"
 #include "control/membership/registrar.h"
+#include "control/membership/volume_gateways.h"
 #include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
 #include "control/restore/volume_confirmer.h"
@@ -29,6 +30,7 @@ class QueryService {
     const VolumeConfirmer& confirmer;
     const FleetStatistics& traffic;
     const VolumeStatistics& volumes;
+    const VolumeGateways& gateways;
     RecoveryPlanner& planner;
   };
 

@@ -24,6 +24,15 @@ const AttachmentState& get_newest_attachment_state(const CopyState& copy) {
   return entry == nullptr ? copy.attachment : entry->attachment;
 }
 
+void report_gateways(ReplicaHost& host, VolumeId volume, const proto::AttachmentTable& table) {
+  proto::GatewayReport& report = *host.get_control_batch().add_gateway_reports();
+  report.set_volume(to_integer(volume));
+  for (const proto::Attachment& attachment : table.attachments()) {
+    if (attachment.role() != proto::Attachment::FENCED && !attachment.gateway().empty())
+      report.add_gateways(attachment.gateway());
+  }
+}
+
 AttachmentLog::AttachmentLog(PrimaryLog& log) : log_(log) {
   if (const LogEntry* entry = find_last_attach_entry(log.get_copy())) sequence_ = entry->sequence;
   load_state(get_newest_attachment_state(log.get_copy()));

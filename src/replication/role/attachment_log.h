@@ -10,6 +10,9 @@ namespace buddy {
 // The state after the last entry of `copy`, which may be uncommitted.
 const AttachmentState& get_newest_attachment_state(const CopyState& copy);
 
+// Adds a GatewayReport to the next control batch.
+void report_gateways(ReplicaHost& host, VolumeId volume, const proto::AttachmentTable& table);
+
 // A primary's attach entries. Every getter describes the end of the log.
 class AttachmentLog {
  public:

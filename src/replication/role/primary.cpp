@@ -245,6 +245,11 @@ void Primary::advance_queues() {
   }
   while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
   append_zeroings();
+  if (attachments_.is_committed() &&
+      std::exchange(reported_sequence_, attachments_.get_sequence()) !=
+          attachments_.get_sequence()) {
+    report_gateways(host_, log_.get_volume(), attachments_.get_table());
+  }
   lineage_.advance();
   admit_held_queries();
 }

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "control/state/cluster_state.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// The gateways at which each volume has attachments, from the primaries' reports of one term. The
+// volume's own log decides who may use it, so this may lag.
+class VolumeGateways {
+ public:
+  explicit VolumeGateways(const ClusterState& state) : state_(state) {}
+
+  void add_reports(const Disk& sender, const proto::ServerMessage& message) {
+    for (const proto::GatewayReport& report : message.gateway_reports()) {
+      const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
+      if (volume == nullptr || volume->primary != sender.id) continue;
+      gateways_[volume->id].assign(report.gateways().begin(), report.gateways().end());
+    }
+  }
+  void erase_volume(VolumeId volume) { gateways_.erase(volume); }
+
+  // Empty until the volume's primary has reported.
+  std::optional<bool> is_attached(const Volume& volume, const std::string& gateway) const {
+    if (!volume.has_started()) return false;
+    const auto entry = gateways_.find(volume.id);
+    if (entry == gateways_.end()) return std::nullopt;
+    return std::ranges::count(entry->second, gateway) > 0;
+  }
+
+ private:
+  const ClusterState& state_;
+  boost::unordered_flat_map<VolumeId, std::vector<std::string>> gateways_;
+};
+
+}  // namespace buddy
