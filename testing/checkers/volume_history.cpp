@@ -35,7 +35,8 @@ bool VolumeHistory::SectorState::is_possible(WriteId write) const {
 
 std::shared_ptr<VolumeHistory::ConcurrentRead> VolumeHistory::begin_concurrent_read(
     uint64_t first_sector, uint64_t sector_count) {
-  auto read = std::make_shared<ConcurrentRead>(ConcurrentRead{.first_sector = first_sector});
+  auto read = std::make_shared<ConcurrentRead>(
+      ConcurrentRead{.first_sector = first_sector, .abandonment_count = abandonments_.size()});
   SectorMap sectors = get_sectors();
   for (uint64_t sector = first_sector; sector < first_sector + sector_count; ++sector) {
     read->possible_writes.push_back(sectors[sector].possible_writes);
@@ -45,7 +46,8 @@ std::shared_ptr<VolumeHistory::ConcurrentRead> VolumeHistory::begin_concurrent_r
 }
 
 Result<> VolumeHistory::finish_concurrent_read(const ConcurrentRead& read, const Buffer& data) {
-  Entry entry{.request = {.first_sector = read.first_sector}};
+  Entry entry{.request = {.first_sector = read.first_sector},
+              .abandonment_count = read.abandonment_count};
   for (uint64_t index = 0; index < read.possible_writes.size(); ++index) {
     const uint64_t sector = read.first_sector + index;
     const auto write = match_sector(data.span().subspan(index * kSectorBytes), sector,
@@ -142,7 +144,7 @@ Result<> VolumeHistory::check_single_writer(const Entry& entry) {
   return {};
 }
 
-Result<> VolumeHistory::apply_entry(const Entry& entry, SectorMap& sectors) {
+Result<> VolumeHistory::apply_entry(const Entry& entry, SectorMap& sectors) const {
   if (entry.request.kind == Kind::kWrite || entry.request.kind == Kind::kZero) {
     if (!entry.is_fenced) apply_write(entry, sectors);
     return {};
@@ -193,15 +195,23 @@ Result<> VolumeHistory::apply_read(const Entry& entry, SectorMap& sectors) {
   return {};
 }
 
-// The write that was read has taken effect, so no earlier one can be seen again.
-void VolumeHistory::apply_concurrent_read(const Entry& entry, SectorMap& sectors) {
+// The write that was read has taken effect, so no earlier one can be seen again, nor a later one
+// that had been abandoned.
+void VolumeHistory::apply_concurrent_read(const Entry& entry, SectorMap& sectors) const {
   for (uint64_t index = 0; index < entry.read_positions.size(); ++index) {
     const auto state = sectors.find(entry.request.first_sector + index);
     if (state == sectors.end()) continue;
     auto& writes = state->second.possible_writes;
     const auto found =
         std::ranges::find(writes, entry.read_positions[index], &PossibleWrite::position);
-    if (found != writes.end()) writes.erase(writes.begin(), found);
+    if (found == writes.end()) continue;
+    const auto is_missed = [&, seen = found->write](const PossibleWrite& write) {
+      const auto abandonment = abandonments_.find(write.position);
+      return write.write != seen && abandonment != abandonments_.end() &&
+             abandonment->second < entry.abandonment_count;
+    };
+    writes.erase(writes.begin(), found);
+    writes.erase(std::remove_if(writes.begin(), writes.end(), is_missed), writes.end());
   }
 }
 

@@ -55,6 +55,7 @@ class VolumeHistory {
     uint64_t first_sector = 0;
     // Per sector: what it may have held at the read's submission, and every write submitted since.
     std::vector<PossibleWrites> possible_writes;
+    uint64_t abandonment_count = 0;  // At the read's submission.
   };
 
   // The history updates the result for as long as the caller keeps it.
@@ -73,6 +74,9 @@ class VolumeHistory {
   Result<> finish_request(uint64_t number, Buffer data = {});
   Result<> finish_block_status(uint64_t number, std::vector<bool> is_zero_by_sector);
   Result<> fail_request(uint64_t number);
+  // The client never sends this failed request again, unlike a guest's gateway. It therefore cannot
+  // take effect after a ConcurrentRead that begins later.
+  void abandon_request(uint64_t number) { abandonments_.emplace(number + 1, abandonments_.size()); }
 
   // Whether another attach was ever begun, which may have fenced a client.
   bool has_competing_attaches() const {
@@ -114,14 +118,15 @@ class VolumeHistory {
     // Only for the end of a ConcurrentRead. Per sector: the position of the earliest write that
     // explains its result.
     std::vector<uint64_t> read_positions;
+    uint64_t abandonment_count = 0;
   };
 
   Result<> set_outcome(uint64_t number, Outcome outcome);
   Result<> check_single_writer(const Entry& entry);
-  static Result<> apply_entry(const Entry& entry, SectorMap& sectors);
+  Result<> apply_entry(const Entry& entry, SectorMap& sectors) const;
   static void apply_write(const Entry& entry, SectorMap& sectors);
   static Result<> apply_read(const Entry& entry, SectorMap& sectors);
-  static void apply_concurrent_read(const Entry& entry, SectorMap& sectors);
+  void apply_concurrent_read(const Entry& entry, SectorMap& sectors) const;
   static Result<> check_block_status(const Entry& entry, const SectorMap& sectors);
 
   // The result of the first `checked_count_` requests. `entries_` holds the rest.
@@ -131,6 +136,7 @@ class VolumeHistory {
   uint64_t takeover_count_ = 0;
   std::map<uint64_t, std::optional<uint64_t>> takeover_write_ends_;  // By sector.
   std::deque<Entry> entries_;
+  std::map<uint64_t, uint64_t> abandonments_;  // By position: the number of earlier ones.
   std::vector<std::weak_ptr<ConcurrentRead>> concurrent_reads_;
 
   // Beginnings and ends of attaches are numbered together. An attachment is named by its beginning.

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "attachment/endpoint.h"
 #include "checkers/violation.h"
 #include "common/check.h"
+#include "simulator/cluster/simulated_administrator.h"
 
 namespace buddy {
 namespace {
@@ -85,13 +87,48 @@ const SimulatedClient::Attachment* SimulatedClient::find_usable_attachment(Volum
   return iterator->second.handle && !iterator->second.is_detaching ? &iterator->second : nullptr;
 }
 
-void SimulatedClient::attach_volume(VolumeId volume, const std::string& name, bool is_forced,
-                                    Callback callback) {
+uint64_t SimulatedClient::begin_attach(VolumeId volume, bool is_forced) {
   CHECK(is_responsive() && !attachments_.contains(volume));
   const uint64_t number = observations_.histories[volume].begin_attach();
   attachments_[volume].number = number;
   log_event(LogLevel::kInfo, "attach_begun", "client={} volume={} attachment={} is_forced={}",
             get_name(), volume, number, is_forced);
+  return number;
+}
+
+void SimulatedClient::attach_volume(VolumeId volume, const std::string& name, bool is_forced,
+                                    Callback callback) {
+  begin_attach(volume, is_forced);
+  open_attachment(volume, name, is_forced, callback);
+}
+
+void SimulatedClient::attach_with_token(VolumeId volume, const std::string& name,
+                                        bool is_migration) {
+  const uint64_t number = begin_attach(volume, /*is_forced=*/true);
+  if (is_migration) observations_.handover_volumes.insert(volume);
+  // Other clients change the table between the steps.
+  const auto give_up = [=, this](const Error& error) {
+    finish_attach(volume, make_error(ErrorCode::kCancelled, "{}", error.message), {});
+  };
+  const auto open_token = [=, this](const Result<proto::AttachmentResult>& result) {
+    if (!result) return give_up(result.error());
+    ++observations_.counters["client.token"];
+    open_attachment(volume, format_endpoint({name, volume, result->attachment().token()}),
+                    /*is_forced=*/false, {});
+  };
+  client_->change_attachments(name, make_inspection(), [=, this](const auto& result) {
+    if (!result) return give_up(result.error());
+    const proto::Attachment* writer = find_by_role(result->table(), proto::Attachment::WRITER);
+    const std::string writer_name = writer == nullptr ? "" : writer->name();
+    proto::AttachmentChange change =
+        make_attach(fmt::format("vm{}", number), is_migration ? "" : writer_name);
+    if (is_migration) change.mutable_attach()->set_source_name(writer_name);
+    client_->change_attachments(name, change, open_token);
+  });
+}
+
+void SimulatedClient::open_attachment(VolumeId volume, const std::string& name, bool is_forced,
+                                      const Callback& callback) {
   if (is_guest()) ++observations_.guest_open_counts[name];
   client_->attach_volume(
       name, is_forced, [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
@@ -124,17 +161,26 @@ void SimulatedClient::start_standby_phase(VolumeId volume, std::shared_ptr<Attac
 }
 
 void SimulatedClient::start_reader(VolumeId volume, const std::string& name) {
+  if (!is_guest()) {
+    return client_->open_volume(name, [=, this](const Result<std::shared_ptr<OpenVolume>>& open) {
+      if (open) start_reading(volume, (*open)->create_view({}));
+    });
+  }
   ++observations_.guest_open_counts[name];
-  reader_client_->attach_volume(
-      name, /*is_forced=*/false, [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
-        // After a deletion, the name may have opened another volume.
-        if (!handle || observations_.deleted_volumes.contains(volume)) return;
-        ++observations_.counters["client.reader"];
-        const auto entry = readers_.emplace(readers_.end());
-        *entry = std::make_unique<StandbyPhase>(
-            host_, observations_, volume, std::move(*handle), StandbyPhase::Takeover::kNever,
-            /*takeover_sector=*/0, [this, entry](const auto&) { readers_.erase(entry); });
-      });
+  reader_client_->attach_volume(name, /*is_forced=*/false,
+                                [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
+                                  if (handle) start_reading(volume, std::move(*handle));
+                                });
+}
+
+void SimulatedClient::start_reading(VolumeId volume, std::shared_ptr<AttachedVolume> handle) {
+  // After a deletion, the name may have opened another volume.
+  if (observations_.deleted_volumes.contains(volume)) return;
+  ++observations_.counters["client.reader"];
+  const auto entry = readers_.emplace(readers_.end());
+  *entry = std::make_unique<StandbyPhase>(
+      host_, observations_, volume, std::move(handle), StandbyPhase::Takeover::kNever,
+      /*takeover_sector=*/0, [this, entry](const auto&) { readers_.erase(entry); });
 }
 
 void SimulatedClient::finish_attach(VolumeId volume, Result<std::shared_ptr<AttachedVolume>> handle,
@@ -188,8 +234,14 @@ void SimulatedClient::submit_request(VolumeId volume, Kind kind, uint64_t first_
 void SimulatedClient::drop_attachment(VolumeId volume) {
   const auto node = attachments_.extract(volume);
   for (const auto& [number, submission_time] : node.mapped().submission_times) {
-    record_check(volume, observations_.histories[volume].fail_request(number));
+    record_check(volume, fail_request(volume, number));
   }
+}
+
+Result<> SimulatedClient::fail_request(VolumeId volume, uint64_t number) {
+  VolumeHistory& history = observations_.histories[volume];
+  if (!is_guest()) history.abandon_request(number);
+  return history.fail_request(number);
 }
 
 void SimulatedClient::create_program() {
@@ -214,7 +266,7 @@ AttachedVolume::Callback<Value> SimulatedClient::make_completion(PendingRequest 
   return [this, pending = std::move(pending), record_success](Result<Value> result) {
     VolumeHistory& history = observations_.histories[pending.volume];
     record_check(pending.volume, result ? record_success(history, pending.number, result)
-                                        : history.fail_request(pending.number));
+                                        : fail_request(pending.volume, pending.number));
     finish_request(pending, result ? Result<>() : tl::unexpected(result.error()));
   };
 }

@@ -61,7 +61,10 @@ class SimulatedClient final : public SimulatedProcess {
   // The process is responsive, and has no attachment of `volume`.
   void attach_volume(VolumeId volume, const std::string& name, bool is_forced,
                      Callback callback = {});
-  // Of a responsive guest: another process opens the volume, reads for a while and disconnects.
+  // The same for a native client. It first takes the volume with `buddy volume attach`, as the
+  // writer's replacement or successor.
+  void attach_with_token(VolumeId volume, const std::string& name, bool is_migration);
+  // Of a responsive client: another user opens the volume, reads for a while and disconnects.
   void start_reader(VolumeId volume, const std::string& name);
   // These two need a usable attachment. Callbacks do not run once the attachment is removed.
   void detach_volume(VolumeId volume);
@@ -84,6 +87,11 @@ class SimulatedClient final : public SimulatedProcess {
 
   void create_program() override;
   void destroy_program() override;
+  uint64_t begin_attach(VolumeId volume, bool is_forced);
+  void open_attachment(VolumeId volume, const std::string& name, bool is_forced,
+                       const Callback& callback);
+  void start_reading(VolumeId volume, std::shared_ptr<AttachedVolume> handle);
+  Result<> fail_request(VolumeId volume, uint64_t number);
   void start_standby_phase(VolumeId volume, std::shared_ptr<AttachedVolume> handle,
                            const Callback& callback);
   void finish_attach(VolumeId volume, Result<std::shared_ptr<AttachedVolume>> handle,

@@ -81,14 +81,14 @@ class LiveHolderTest : public ScenarioTest {
     ASSERT_TRUE(other_handle || other_handle.error().code == ErrorCode::kAttachedElsewhere);
   }
 
-  // The other client attaches while the holder is silent, and the holder returns before that wait
-  // ends. Returns whether the holder is fenced.
+  // The other client attaches while the holder cannot reach the primary. Before that wait ends, the
+  // holder is cut off for 600 ms, and then returns. Returns whether the holder is fenced.
   bool is_fenced_after_short_partition(bool has_failover) {
     const auto handle = wait_for_result(start_attach(*holder)).value();
     cluster->run_for(5s);
-    get_network().isolate_host(holder->host);
+    get_network().partition_hosts(holder->host, get_primary().get_host());
     const auto attach = start_attach(*other);
-    cluster->run_for(1s);
+    cluster->run_for(has_failover ? kClientPresenceTimeout - 300ms : 1s);
     EXPECT_FALSE(attach.result->has_value());
     if (has_failover) {
       const Epoch epoch = get_epoch();
@@ -96,6 +96,7 @@ class LiveHolderTest : public ScenarioTest {
       EXPECT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }, 900ms));
     }
     get_network().reset_connections(holder->host);
+    get_network().isolate_host(holder->host);
     cluster->run_for(600ms);
     get_network().heal_partitions();
     const auto result = wait_for_result(attach);
@@ -161,6 +162,7 @@ TEST_F(LiveHolderTest, NewEpochDoesNotRestartTheWaitForAnAbsentHolder) {
   const auto attach = start_attach(*other);
   cluster->run_for(kClientPresenceTimeout - 500ms);
   get_primary().kill();
+  ASSERT_TRUE(cluster->run_until([&] { return &get_primary() != old_primary; }));
   EXPECT_TRUE(cluster->run_until([&] { return attach.result->has_value(); }, 1500ms));
   EXPECT_TRUE(wait_for_result(attach));
 }

@@ -123,6 +123,50 @@ FaultRepair toggle_attachment(const FaultTarget& target) {
   return {};
 }
 
+FaultRepair attach_with_token(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  SimulatedClient& client = target.random.select_element(target.cluster.get_clients());
+  if (volume != nullptr && volume->has_started() && client.is_responsive() && !client.is_guest() &&
+      !client.get_attachments().contains(volume->id)) {
+    client.attach_with_token(volume->id, volume->name,
+                             /*is_migration=*/target.random.generate_bool(0.5));
+  }
+  return {};
+}
+
+// The history treats it as an attach that has no client, so every earlier writer must be refused.
+FaultRepair detach_writer(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  if (volume == nullptr || !volume->has_started()) return {};
+  Observations& observations = target.cluster.get_observations();
+  Client& client = target.cluster.get_control_client();
+  const auto on_detached =
+      [&observations, id = volume->id,
+       number = observations.histories[volume->id].begin_attach()](const auto& result) {
+        if (!result) return;
+        ++observations.counters["client.detach_command"];
+        observations.histories[id].finish_attach(number);
+      };
+  client.change_attachments(
+      volume->name, make_inspection(),
+      [&client, on_detached, name = volume->name](const auto& result) {
+        const proto::Attachment* writer =
+            result ? find_by_role(result->table(), proto::Attachment::WRITER) : nullptr;
+        if (writer != nullptr)
+          client.change_attachments(name, make_detach(writer->name()), on_detached);
+      });
+  return {};
+}
+
+FaultRepair start_native_readers(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  if (volume == nullptr || !volume->has_started()) return {};
+  for (SimulatedClient& client : target.cluster.get_clients()) {
+    if (!client.is_guest() && client.is_responsive()) client.start_reader(volume->id, volume->name);
+  }
+  return {};
+}
+
 constexpr FaultKind kOperations[] = {
     {"drain", 3, drain_server, false},
     {"maintenance", 1, begin_maintenance, false},
@@ -135,6 +179,9 @@ constexpr FaultKind kOperations[] = {
     {"migrate", 5, migrate_volume},
     {"delete", 1, delete_volume, false},
     {"attach_or_detach", 8, toggle_attachment, false},
+    {"attach_command", 4, attach_with_token, false},
+    {"detach_command", 2, detach_writer, false},
+    {"unattached_readers", 4, start_native_readers, false},
 };
 
 }  // namespace
