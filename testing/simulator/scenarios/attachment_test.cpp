@@ -104,6 +104,7 @@ TEST_F(AttachmentTest, DuplicatedRequestsReviveNoDetachedAttachment) {
   const DiskId primary = cluster->get_volume(volume).primary;
   const std::unique_ptr<Channel> channel = connect_channel(
       user->host, cluster->get_state().disks.find(primary)->address, cluster->get_credential(),
+      Service::kServer,
       {.on_frame = [&](Frame&) { ++reply_count; }, .on_closed = [](const Error&) {}});
   channel->send(ClientHello{ClientId{1}, primary});
   // The second time, the table no longer remembers the changes.
