@@ -56,12 +56,6 @@ def start_client(cluster, shell_program):
         yield start
 
 
-def detach_successor(cluster):
-    (name,) = (entry["name"] for entry in cluster.get_volume("disk")["attachments"]
-               if entry["role"] == "successor")
-    cluster.run("volume", "detach", "disk", name, "--if-successor")
-
-
 @pytest.mark.parametrize("has_refused_write", [False, True])
 def test_detached_standby_frees_the_volume(cluster, start_client, has_refused_write):
     holder, standby = start_client(), start_client()
@@ -72,9 +66,9 @@ def test_detached_standby_frees_the_volume(cluster, start_client, has_refused_wr
     holder.attach_volume("disk")
     cluster.run("volume", "allow-handover", "disk")
     standby.attach_volume("disk")
-    detach_successor(cluster)
+    cluster.run("volume", "allow-handover", "disk", "--revoke")
     if has_refused_write:
-        assert standby.call_method("write", "disk") == "kFenced"
+        assert standby.call_method("write", "disk") == "kAttachedElsewhere"
     for client in (standby, holder):
         assert client.call_method("detach", "disk") == "ok"
         assert client.call_method("destroy", "disk") == "ok"
@@ -88,7 +82,7 @@ def test_standby_detaches_behind_a_refused_write(cluster, start_client):
     holder.attach_volume("disk")
     cluster.run("volume", "allow-handover", "disk")
     standby.attach_volume("disk")
-    detach_successor(cluster)
+    cluster.run("volume", "allow-handover", "disk", "--revoke")
     result = standby.call_method("write_async_and_detach", "disk")
     assert result == "ok"
 

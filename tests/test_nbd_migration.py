@@ -231,6 +231,26 @@ def test_permit_admits_one_incoming_process(cluster, gateway, other_gateway, sta
 
 
 @shared_cluster
+def test_revoked_destination_writes_only_after_its_source_has_ended(cluster, gateway,
+                                                                    other_gateway, start_vm):
+    source = start_vm(gateway, reconnect_seconds=30)
+    assert source.write(0x11)
+    cluster.run("volume", "allow-handover", "disk")
+    destination = start_vm(other_gateway, *INCOMING, reconnect_seconds=30)
+    source.migrate_to(destination)
+    source.resume()
+    cluster.run("volume", "allow-handover", "disk", "--revoke")
+    for byte in (0x12, 0x13):
+        assert not destination.write(0xaa)
+        assert source.write(byte)
+        for server in (gateway, other_gateway):
+            server.restart()
+    source.kill()
+    cluster.wait_for_roles("disk", "writer")
+    assert destination.write(0x22)
+
+
+@shared_cluster
 def test_unidentified_guest_gets_no_permit(cluster, gateway):
     with start_proxy(gateway) as proxy, start_qemu(proxy) as guest:
         assert guest.write(0x11)
