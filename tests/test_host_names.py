@@ -7,6 +7,7 @@ import time
 
 from harness import GATEWAY_NAME, SECTOR, wait_until
 from namespaces import in_private_namespaces, run_tool
+from nbd_tools import try_write
 
 # One host has only an IPv6 address.
 ADDRESSES = {"a": "10.9.0.1", "b": "fd00::2", "c": "10.9.0.3"}
@@ -115,8 +116,9 @@ def test_failover_without_any_nameserver(create_cluster, scratch_directory):
     reset_etcd_peer_connections()
     cluster.kill(*lost_names)
     for name in VOLUME_NAMES:
-        cluster.write_volume(name, SECTOR)
-        assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+        # A new process, such as `volume attach`, could not resolve the controllers' names.
+        assert try_write(cluster.get_uri(name), 0x11)
+        assert cluster.read_byte(name) == 0x11
 
 
 @in_private_namespaces
