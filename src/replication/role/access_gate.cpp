@@ -160,8 +160,9 @@ bool AccessGate::has_missed_permit(const PendingRequest& request) const {
 Liveness AccessGate::probe_client(ClientId client, const PendingRequest& request) const {
   const ClientPresence presence = clients_.probe_client(client);
   if (presence == ClientPresence::kConnected) return Liveness::kAlive;
+  if (presence == ClientPresence::kRecentlyConnected) return Liveness::kUnknown;
   // A live client needs time to connect to a new primary.
-  const bool may_be_alive = presence != ClientPresence::kAbsent ||
+  const bool may_be_alive = presence == ClientPresence::kUnconfirmed ||
                             runtime_.get_time() < start_time_ + kClientPresenceTimeout;
   return may_be_alive && (request.header.flags & kWaitExpiredFlag) == 0 ? Liveness::kUnknown
                                                                         : Liveness::kAbsent;

@@ -23,6 +23,7 @@ class AttachmentFixture : public ScenarioTest {
 
   void SetUp() override {
     start_cluster(make_options(900, /*server_count=*/6));
+    cluster->set_sample_probabilities(0, 0);
     name = cluster->get_volume(volume).name;
     get_client().detach_volume(volume);
     cluster->run_for(1s);

@@ -161,8 +161,9 @@ TEST_F(LiveHolderTest, NewEpochDoesNotRestartTheWaitForAnAbsentHolder) {
   get_network().isolate_host(holder->host);
   const auto attach = start_attach(*other);
   cluster->run_for(kClientPresenceTimeout - 500ms);
+  const Epoch epoch = get_epoch();
   get_primary().kill();
-  ASSERT_TRUE(cluster->run_until([&] { return &get_primary() != old_primary; }));
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
   EXPECT_TRUE(cluster->run_until([&] { return attach.result->has_value(); }, 1500ms));
   EXPECT_TRUE(wait_for_result(attach));
 }
