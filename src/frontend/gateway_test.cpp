@@ -1,4 +1,4 @@
-// The lifetime of attachments, reconnects and shutdown.
+// Resizes, reconnects and shutdown.
 
 #include "frontend/testing/gateway_fixture.h"
 
@@ -7,29 +7,23 @@ namespace {
 
 using GatewayTest = GatewayFixture;
 
-TEST_F(GatewayTest, SharesAttachmentUntilLastConnectionCloses) {
-  NbdTestClient& first = open_export();
-  NbdTestClient& second = open_export();
-  EXPECT_TRUE(cluster.attach_force_flags.empty());
-  write_text(first, "a");
-  write_text(second, "b");
-  EXPECT_EQ(cluster.attach_force_flags.size(), 1);
-  first.stream.reset();
-  world.run_for(1s);
-  EXPECT_EQ(cluster.detach_count, 0);
-  second.stream.reset();
-  world.run_for(1s);
-  EXPECT_EQ(cluster.detach_count, 1);
-  write_text(open_export(), "c");
-  EXPECT_EQ(cluster.attach_force_flags.size(), 2);
-}
-
 TEST_F(GatewayTest, OnlyNewConnectionsSeeResize) {
   NbdTestClient& old_client = open_export();
   cluster.data.resize(2 * kMiB, std::byte{'x'});
   EXPECT_EQ(open_export().read_range(kMiB, 1), "x");
   old_client.send_command(nbd::kRead, kMiB, 1);
   EXPECT_EQ(old_client.receive_simple_reply(), nbd::kInvalidArgument);
+}
+
+TEST_F(GatewayTest, ReconnectRequestClosesEveryConnectionOfTheVolume) {
+  NbdTestClient& other = open_export("other");
+  NbdTestClient& writer = open_export();
+  NbdTestClient& reader = open_export("disk+ro");
+  cluster.on_reconnect();
+  EXPECT_TRUE(writer.wait_until_closed());
+  EXPECT_TRUE(reader.wait_until_closed());
+  EXPECT_EQ(write_text(other, "a"), nbd::kSuccess);
+  EXPECT_EQ(write_text(open_export(), "a"), nbd::kSuccess);
 }
 
 TEST_F(GatewayTest, SubmittedWriteOfClosedConnectionPrecedesReconnect) {
@@ -84,7 +78,7 @@ TEST_F(GatewayTest, ShutdownAnswersOutstandingCommandsAndKeepsTheAttachment) {
   EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
   EXPECT_TRUE(client.wait_until_closed());
   EXPECT_TRUE(world.run_until([&] { return gateway == nullptr; }, 1s));
-  EXPECT_EQ(cluster.detach_count, 0);
+  EXPECT_EQ(list_roles(), "writer");
   EXPECT_EQ(cluster.request_count, 1);
 }
 

@@ -1,5 +1,5 @@
 // No byte sequence may crash the gateway, reach the volume out of range, or leave memory reserved
-// or a volume attached after its connection has closed.
+// after its connection has closed.
 
 #include "frontend/gateway.h"
 #include "frontend/nbd/nbd_protocol.h"

@@ -18,10 +18,10 @@ TEST_F(NbdHandshakeTest, InfoAndListDoNotAttach) {
       ElementsAre(FieldsAre(nbd::kReplyServer, "\0\0\0\4disk"s),
                   FieldsAre(nbd::kReplyServer, "\0\0\0\5other"s), FieldsAre(nbd::kReplyAck, "")));
   EXPECT_THAT(client.request_export("disk", nbd::kOptionInfo),
-              ElementsAre(FieldsAre(nbd::kReplyInfo, "\0\0\0\0\0\0\0\x10\0\0\x09\x6d"s),
+              ElementsAre(FieldsAre(nbd::kReplyInfo, "\0\0\0\0\0\0\0\x10\0\0\x08\x6d"s),
                           FieldsAre(nbd::kReplyInfo, "\0\3\0\0\0\1\0\0\x10\0\2\0\0\0"s),
                           FieldsAre(nbd::kReplyAck, "")));
-  EXPECT_TRUE(cluster.attach_force_flags.empty());
+  EXPECT_EQ(get_table().version(), 0);
 }
 
 TEST_F(NbdHandshakeTest, ContinuesAfterRefusedOptions) {
@@ -34,9 +34,10 @@ TEST_F(NbdHandshakeTest, ContinuesAfterRefusedOptions) {
             nbd::kReplyInvalid);
   EXPECT_THAT(client.request_export("missing"),
               ElementsAre(FieldsAre(nbd::kReplyUnknown, "no such volume")));
-  cluster.claim_error = {ErrorCode::kAttachedElsewhere, "in use"};
+  cluster.change_errors[proto::AttachmentChange::kOpenName] = {ErrorCode::kAttachedElsewhere,
+                                                               "in use"};
   EXPECT_THAT(client.request_export("disk"), ElementsAre(FieldsAre(nbd::kReplyPolicy, "in use")));
-  cluster.claim_error.reset();
+  cluster.change_errors.clear();
   EXPECT_EQ(client.request_export("disk").back().type, nbd::kReplyAck);
 }
 

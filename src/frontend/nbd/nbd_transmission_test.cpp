@@ -5,14 +5,7 @@ namespace {
 
 using namespace std::string_literals;
 
-class NbdTransmissionTest : public GatewayFixture {
- protected:
-  // Call it before the first connection.
-  void use_running_client_process() {
-    options.get_process_state_by_id = [](const auto&) { return ProcessState::kRunning; };
-    client_host->set_process_id("client");
-  }
-};
+using NbdTransmissionTest = GatewayFixture;
 
 std::string make_nonrepeating_text(size_t min_size_bytes) {
   std::string text;
@@ -194,7 +187,6 @@ TEST_F(NbdTransmissionTest, OnlyCommandsWithoutAConflictOvertakeStalledWrites) {
 }
 
 TEST_F(NbdTransmissionTest, PausedClientIsClosedOnlyWhenAnotherNeedsItsMemory) {
-  use_running_client_process();
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   cluster.data.resize(kMaxNbdPayloadBytes);
   for (const char* name : {"a", "b", "c"}) {
@@ -208,7 +200,24 @@ TEST_F(NbdTransmissionTest, PausedClientIsClosedOnlyWhenAnotherNeedsItsMemory) {
             1);
 }
 
-TEST_F(NbdTransmissionTest, PausedRemoteHolderKeepsItsConnectionAlthoughAnotherWaits) {
+TEST_F(NbdTransmissionTest, PausedRemoteClientWithATokenIsClosedAndContinues) {
+  select_peer(kRemote);
+  options.max_total_buffer_bytes = kMinTotalBufferBytes;
+  cluster.data.resize(kMaxNbdPayloadBytes);
+  std::vector<std::string> endpoints;
+  for (const char* name : {"a", "b", "c"}) {
+    endpoints.push_back(attach_token("name: 'vm'", name));
+    open_export(endpoints.back()).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+  }
+  world.run_for(60s);
+  EXPECT_EQ(open_export().read_range(0, kMaxNbdPayloadBytes).size(), kMaxNbdPayloadBytes);
+  const auto closed = std::ranges::find_if(
+      clients, [](NbdTestClient& client) { return client.wait_until_closed(); });
+  EXPECT_EQ(write_text(open_export(endpoints.at(closed - clients.begin())), "a"), nbd::kSuccess);
+}
+
+TEST_F(NbdTransmissionTest, PausedUnidentifiedWriterKeepsItsConnectionAlthoughAnotherWaits) {
+  select_peer(kRemote);
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   for (const char* name : {"a", "b", "c", "waiting"}) {
     EXPECT_EQ(write_text(open_export(name), "x"), nbd::kSuccess);
@@ -218,7 +227,6 @@ TEST_F(NbdTransmissionTest, PausedRemoteHolderKeepsItsConnectionAlthoughAnotherW
 }
 
 TEST_F(NbdTransmissionTest, SlowClientKeepsItsMemoryAlthoughAnotherWaits) {
-  use_running_client_process();
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   for (const char* name : {"a", "b", "c", "waiting"}) {
     open_export(name).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include "attachment/endpoint.h"
 #include "frontend/gateway.h"
 #include "frontend/nbd/nbd_protocol.h"
 #include "frontend/testing/memory_client.h"
@@ -143,6 +145,50 @@ class NbdTestClient {
 
 class GatewayFixture : public testing::Test {
  protected:
+  // The pid of a peer that the gateway sees only as an address.
+  static constexpr uint32_t kRemote = 0;
+
+  GatewayFixture() { select_peer(1); }
+
+  static ProcessId make_process_id(uint32_t pid) { return {1, 1, pid, 1}; }
+
+  // The next connections come from this process, which runs unless the test has said otherwise.
+  void select_peer(uint32_t pid, std::vector<std::string> arguments = {"/bin/qemu-system-x86_64"},
+                   std::optional<ProcessId> forking_parent = {}) {
+    if (pid == kRemote) return client_host->set_identity(PeerIdentity{"address"});
+    const ProcessId process = make_process_id(pid);
+    client_host->set_identity(
+        PeerIdentity{fmt::format("pid {}", pid), process, std::move(arguments), forking_parent});
+    if (host.get_process_state(process) == ProcessState::kUnknown) {
+      host.set_process_state(process, ProcessState::kRunning);
+    }
+  }
+
+  // The endpoint of a new token. `options` has the text format of AttachmentChange.Attach.
+  std::string attach_token(const std::string& options = "name: 'vm'",
+                           const std::string& name = "disk") {
+    const auto result = run_command(fmt::format("attach {{ gateway: 'a' {} }}", options), name);
+    return format_endpoint({name, cluster.get_volume(name)->id, result.attachment().token()});
+  }
+
+  // `text` has the text format of AttachmentChange.
+  proto::AttachmentResult run_command(const std::string& text, const std::string& name = "disk") {
+    proto::AttachmentChange change;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &change));
+    return cluster.apply_change(*cluster.get_volume(name), change).value();
+  }
+
+  const proto::AttachmentTable& get_table() { return cluster.get_volume("disk")->table; }
+
+  // For example "writer reader".
+  std::string list_roles() {
+    std::string roles;
+    for (const proto::Attachment& attachment : get_table().attachments()) {
+      roles += (roles.empty() ? "" : " ") + get_role_name(attachment.role());
+    }
+    return roles;
+  }
+
   // The first call starts the gateway with `options`.
   NbdTestClient& connect(uint32_t flags = nbd::kFixedNewstyleFlag | nbd::kNoZeroesFlag) {
     if (gateway == nullptr) {
@@ -173,8 +219,7 @@ class GatewayFixture : public testing::Test {
   SimulatedHost& guest_host = world.add_host("guest");
   SimulatedHost* client_host = &guest_host;  // Of the next connection.
   MemoryCluster cluster{.data = std::vector<std::byte>(kMiB)};
-  GatewayOptions options{.listen_addresses = {"0.0.0.0:1"},
-                         .multi_connection_policy = MultiConnectionPolicy::kAlways};
+  GatewayOptions options{.client = {.gateway_name = "a"}, .listen_addresses = {"0.0.0.0:1"}};
   std::unique_ptr<Gateway> gateway;
   std::deque<NbdTestClient> clients;
 };

@@ -1,45 +1,74 @@
 #pragma once
 
-// A test double for the native client, with one volume in memory.
+// A test double for the native client, with the real rules of attachments and one array of data.
 
 #include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
 
+#include "attachment/attachment_rules.h"
 #include "client/client.h"
 #include "common/check.h"
-#include "replication/role/client_table.h"
+#include "common/lifetime.h"
 
 namespace buddy::test {
 
 // What the test controls and observes. Every name other than "missing" is a volume with this data.
 struct MemoryCluster {
+  struct Volume {
+    VolumeId id{};
+    proto::AttachmentTable table;
+    bool is_deleted = false;
+  };
+
+  const std::shared_ptr<Volume>& get_volume(const std::string& name) {
+    std::shared_ptr<Volume>& volume = volumes[name];
+    if (volume == nullptr) volume = std::make_shared<Volume>(Volume{VolumeId{++last_number}});
+    return volume;
+  }
+
+  // The name means a new volume afterwards.
+  void delete_volume(const std::string& name) {
+    get_volume(name)->is_deleted = true;
+    volumes.erase(name);
+  }
+
+  Result<proto::AttachmentResult> apply_change(Volume& volume, proto::AttachmentChange change,
+                                               ClientId client = {}) {
+    change.set_id(++last_number);
+    change.set_expected_version(volume.table.version());
+    change.set_volume_name("disk");
+    const ChangeDecision decision = decide_change(
+        volume.table, change,
+        {client, [](ClientId) { return Liveness::kAlive; }, [&] { return ++last_number; }});
+    if (decision.action == ChangeDecision::Action::kCommit) volume.table = decision.table;
+    const proto::AttachmentResult& result = decision.result;
+    if (result.error_code() == 0) return result;
+    return tl::unexpected(Error{ErrorCode{result.error_code()}, result.error_message()});
+  }
+
   std::vector<std::byte> data;
+  uint64_t cluster_id = 1;
   uint64_t max_bytes_per_second = 0;  // Reported, and not enforced.
   // Requests to the volume of this name wait.
   std::string stalled_name;
-  // The result of every request, of every request for a claim, or of every record.
+  // The result of every request, and of every change of these kinds.
   std::optional<Error> request_error;
-  std::optional<Error> claim_error;
-  std::optional<Error> record_error;
-  // By name. A new number from generate_owner fences the writer, as another gateway's would.
-  std::map<std::string, uint64_t> owners;
-  std::map<std::string, ClientTable> client_tables;
-  uint64_t last_owner = 0;
-  bool is_handover_allowed = false;
-  std::function<void()> before_attach = [] {};
+  std::map<proto::AttachmentChange::KindCase, Error> change_errors;
+  std::function<void(const proto::AttachmentChange&)> before_change = [](const auto&) {};
 
-  uint64_t generate_owner() { return ++last_owner; }
-
-  std::vector<bool> attach_force_flags;
+  std::map<std::string, std::shared_ptr<Volume>> volumes;
+  uint64_t last_number = 0;
   uint64_t provisioned_bytes = 0;
   std::function<void()> on_reconnect;
-  size_t detach_count = 0;
-  size_t inspect_count = 0;
-  size_t lookup_count = 0;
+  size_t change_count = 0;
   size_t request_count = 0;
 };
+
+[[noreturn]] inline void fail_unsupported() {
+  fail_check(__FILE__, __LINE__, "a gateway does not use this operation");
+}
 
 // Runs callbacks in submission order, one per timer expiry.
 class SerialExecutor {
@@ -66,22 +95,76 @@ class SerialExecutor {
   std::unique_ptr<Timer> timer_;
 };
 
-class MemoryVolume final : public OpenVolume {
+class MemoryVolume final : public OpenVolume, public std::enable_shared_from_this<MemoryVolume> {
  public:
-  MemoryVolume(Runtime& runtime, MemoryCluster& cluster, const std::string& name)
+  MemoryVolume(Runtime& runtime, MemoryCluster& cluster, const std::string& name, ClientId client)
       : cluster_(cluster),
-        owner_(cluster.owners[name]),
-        clients_(cluster.client_tables[name]),
-        id_(VolumeId{std::hash<std::string>()(name)}),
+        volume_(cluster.get_volume(name)),
+        client_(client),
         executor_(runtime,
                   [&cluster, name] { return !name.empty() && cluster.stalled_name == name; }),
-        control_executor_(runtime, [] { return false; }) {}
+        change_executor_(runtime, [] { return false; }) {}
 
   VolumeInfo get_info() const override {
-    VolumeInfo info{.id = id_, .size_bytes = cluster_.data.size(), .owner = known_owner_};
-    info.max_bytes_per_second = cluster_.max_bytes_per_second;
-    return info;
+    return {.id = volume_->id,
+            .cluster_id = cluster_.cluster_id,
+            .size_bytes = cluster_.data.size(),
+            .is_closed = volume_->is_deleted,
+            .max_bytes_per_second = cluster_.max_bytes_per_second};
   }
+
+  void change_attachments(proto::AttachmentChange change,
+                          Callback<proto::AttachmentResult> callback) override {
+    ++cluster_.change_count;
+    change_executor_.post([=, this] {
+      cluster_.before_change(change);
+      if (volume_->is_deleted) return callback(make_error(ErrorCode::kNotFound, "deleted"));
+      const auto error = cluster_.change_errors.find(change.kind_case());
+      if (error != cluster_.change_errors.end()) return callback(tl::unexpected(error->second));
+      callback(cluster_.apply_change(*volume_, change, client_));
+    });
+  }
+
+  std::shared_ptr<AttachedVolume> create_view(VolumeAccess access) override;
+
+  void set_reconnect_handler(std::function<void()> handler) override {
+    cluster_.on_reconnect = std::move(handler);
+  }
+
+ private:
+  friend class MemoryView;
+
+  Result<> admit_request(VolumeAccess access, bool is_write) const {
+    proto::AttachmentTable& table = volume_->table;
+    if (volume_->is_deleted) return make_error(ErrorCode::kNotFound, "deleted");
+    switch ((is_write ? check_write : check_read)(table, client_, access)) {
+      case AccessDecision::kFenced:
+        return make_error(ErrorCode::kFenced, "fenced");
+      case AccessDecision::kReadOnly:
+        return make_error(ErrorCode::kAttachedElsewhere, "read-only");
+      case AccessDecision::kNeedsPromotion:
+        table = admit_first_write(table, access);
+        break;
+      case AccessDecision::kAllowed:
+        break;
+    }
+    if (cluster_.request_error) return tl::unexpected(*cluster_.request_error);
+    return {};
+  }
+
+  MemoryCluster& cluster_;
+  const std::shared_ptr<MemoryCluster::Volume> volume_;
+  const ClientId client_;
+  SerialExecutor executor_;
+  SerialExecutor change_executor_;
+};
+
+class MemoryView final : public AttachedVolume {
+ public:
+  MemoryView(std::shared_ptr<MemoryVolume> volume, VolumeAccess access)
+      : volume_(std::move(volume)), cluster_(volume_->cluster_), access_(access) {}
+
+  VolumeInfo get_info() const override { return volume_->get_info(); }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
     submit(offset_bytes, length_bytes, callback,
@@ -125,71 +208,7 @@ class MemoryVolume final : public OpenVolume {
     });
   }
 
-  void request_claim(const ClaimOptions& options, Callback<ClaimGrant> callback) override {
-    control_executor_.post([=, this] {
-      if (cluster_.claim_error) return callback(tl::unexpected(*cluster_.claim_error));
-      known_owner_ = owner_;
-      const bool is_granted = cluster_.is_handover_allowed || !is_in_use(options);
-      const WriteClaim& shared_claim = options.request.shared_claim;
-      callback(ClaimGrant{
-          .claim = {.owner = cluster_.generate_owner(),
-                    .owner_limit = is_granted ? owner_ + 1 : 0,
-                    .sequence = cluster_.is_handover_allowed ? kMaxSequence : 0},
-          .is_shared_claim_valid = shared_claim.is_granted() && shared_claim.is_current(owner_),
-          .records = clients_.list_records(options.request.key)});
-    });
-  }
-
-  void record_client(const ClientRecord& record, Callback<void> callback) override {
-    control_executor_.post([=, this] {
-      if (cluster_.record_error) return callback(tl::unexpected(*cluster_.record_error));
-      clients_.update_record(record, owner_);
-      callback({});
-    });
-  }
-
-  void attach(const WriteClaim& claim, const ClaimOptions& options,
-              Callback<void> callback) override {
-    cluster_.attach_force_flags.push_back(options.is_forced);
-    control_executor_.post([=, this] {
-      cluster_.before_attach();
-      known_owner_ = owner_;
-      if (!claim.is_current(owner_)) return callback(make_error(ErrorCode::kFenced, "fenced"));
-      if (is_in_use(options) && !claim.is_handover()) {
-        return callback(make_error(ErrorCode::kAttachedElsewhere, "in use"));
-      }
-      known_owner_ = attached_owner_ = owner_ = claim.owner;
-      clients_.record_attach(owner_);
-      callback({});
-    });
-  }
-
-  void inspect_attachment(bool /*is_idle*/, bool /*has_no_writer*/,
-                          Callback<AttachmentStatus> callback) override {
-    ++cluster_.inspect_count;
-    control_executor_.post([=, this] {
-      known_owner_ = owner_;
-      callback(AttachmentStatus{});
-    });
-  }
-
-  void announce_moved_owner(uint64_t /*owner*/, bool /*is_standby*/,
-                            Callback<AttachmentStatus> callback) override {
-    control_executor_.post([=] { callback(AttachmentStatus{}); });
-  }
-
-  void set_reconnect_handler(std::function<void()> handler) override {
-    cluster_.on_reconnect = std::move(handler);
-  }
-
-  void abandon_writes() override {}
-
-  void detach(Callback<void> callback) override {
-    executor_.post([this, callback] {
-      ++cluster_.detach_count;
-      callback({});
-    });
-  }
+  void detach(Callback<void> /*callback*/) override { fail_unsupported(); }
 
  private:
   template <typename Value, typename Action>
@@ -198,59 +217,53 @@ class MemoryVolume final : public OpenVolume {
     CHECK_LE(offset_bytes, cluster_.data.size());
     CHECK_LE(length_bytes, cluster_.data.size() - offset_bytes);
     ++cluster_.request_count;
-    executor_.post([=, this] {
-      known_owner_ = owner_;
-      if (std::is_void_v<Value> && attached_owner_ != owner_) {
-        return callback(make_error(ErrorCode::kFenced, "fenced"));
-      }
-      if (cluster_.request_error) return callback(tl::unexpected(*cluster_.request_error));
+    volume_->executor_.post(lifetime_.guard([=, this] {
+      const Result<> result = volume_->admit_request(access_, std::is_void_v<Value>);
+      if (!result) return callback(tl::unexpected(result.error()));
       action(std::span(cluster_.data).subspan(offset_bytes, length_bytes));
-    });
+    }));
   }
 
-  bool is_in_use(const ClaimOptions& options) const {
-    return options.has_other_writer && attached_owner_ == owner_;
-  }
-
+  const std::shared_ptr<MemoryVolume> volume_;
   MemoryCluster& cluster_;
-  uint64_t& owner_;
-  ClientTable& clients_;
-  const VolumeId id_;
-  uint64_t known_owner_ = 0;
-  uint64_t attached_owner_ = 0;
-  SerialExecutor executor_;
-  SerialExecutor control_executor_;
+  const VolumeAccess access_;
+  Lifetime lifetime_;
 };
+
+inline std::shared_ptr<AttachedVolume> MemoryVolume::create_view(VolumeAccess access) {
+  return std::make_shared<MemoryView>(shared_from_this(), access);
+}
 
 class MemoryClient final : public Client {
  public:
   MemoryClient(Runtime& runtime, MemoryCluster& cluster)
-      : runtime_(runtime), cluster_(cluster), executor_(runtime, [] { return false; }) {}
-
-  void attach_volume(const std::string&, bool, Callback<std::shared_ptr<AttachedVolume>>) override {
-    fail_check(__FILE__, __LINE__, "a gateway only opens volumes");
-  }
+      : runtime_(runtime), cluster_(cluster), id_{++cluster.last_number}, executor_(runtime, [] {
+          return false;
+        }) {}
 
   void open_volume(const std::string& name,
                    Callback<std::shared_ptr<OpenVolume>> callback) override {
-    look_up_volume(name, [=, this](const Result<VolumeInfo>& info) {
-      if (!info) return callback(tl::unexpected(info.error()));
-      callback(std::make_shared<MemoryVolume>(runtime_, cluster_, name));
-    });
-  }
-
-  void control_attachment(const std::string&, const AttachmentCommand&,
-                          Callback<AttachmentStatus> callback) override {
-    executor_.post([callback] { callback(AttachmentStatus{}); });
-  }
-
-  void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) override {
-    ++cluster_.lookup_count;
     executor_.post([=, this] {
       if (name == "missing") return callback(make_error(ErrorCode::kNotFound, "no such volume"));
-      callback(VolumeInfo{.size_bytes = cluster_.data.size()});
+      std::weak_ptr<MemoryVolume>& entry = open_volumes_[cluster_.get_volume(name)->id];
+      std::shared_ptr<MemoryVolume> volume = entry.lock();
+      if (!volume) entry = volume = std::make_shared<MemoryVolume>(runtime_, cluster_, name, id_);
+      callback(volume);
     });
   }
+
+  void attach_volume(const std::string&, bool, Callback<std::shared_ptr<AttachedVolume>>) override {
+    fail_unsupported();
+  }
+  void change_attachments(const std::string&, proto::AttachmentChange,
+                          Callback<proto::AttachmentResult>) override {
+    fail_unsupported();
+  }
+  void reserve_volume(const std::string&, bool, Callback<VolumeReservation>) override {
+    fail_unsupported();
+  }
+  void request_reconnect(const std::string&, Callback<void>) override { fail_unsupported(); }
+  void look_up_volume(const std::string&, Callback<VolumeInfo>) override { fail_unsupported(); }
 
   void list_volumes(Callback<std::vector<std::string>> callback) override {
     executor_.post([callback] { callback(std::vector<std::string>{"disk", "other"}); });
@@ -261,6 +274,8 @@ class MemoryClient final : public Client {
  private:
   Runtime& runtime_;
   MemoryCluster& cluster_;
+  const ClientId id_;
+  std::map<VolumeId, std::weak_ptr<MemoryVolume>> open_volumes_;
   SerialExecutor executor_;
 };
 

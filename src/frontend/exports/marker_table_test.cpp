@@ -1,0 +1,156 @@
+// Rule B8: a client never continues with other data under the same name.
+
+#include "frontend/testing/export_fixture.h"
+
+namespace buddy::test {
+namespace {
+
+using testing::HasSubstr;
+using Change = proto::AttachmentChange;
+
+class MarkerTest : public ExportFixture {
+ protected:
+  void roll_back_volume() { cluster.get_volume("disk")->table = begin_rollback(get_table()); }
+
+  void expect_refusal(uint32_t pid, const std::string& name = "disk") {
+    EXPECT_THAT(try_open_as(pid, name), match_refusal("`buddy volume unlock disk --force`"));
+  }
+};
+
+TEST_F(MarkerTest, ProcessIsRefusedOnceItsNameMeansOtherData) {
+  uint32_t pid = 0;
+  for (const auto& change_meaning : std::vector<std::function<void()>>{
+           [this] { cluster.delete_volume("disk"); }, [this] { roll_back_volume(); },
+           [this] { ++cluster.cluster_id; }}) {
+    open_as(++pid);
+    open_as(pid, "disk+ro");
+    cut_gateway_power();
+    change_meaning();
+    expect_refusal(pid);
+    expect_refusal(pid, "disk+ro");
+    disconnect_client(start_writer(100 + pid));
+    disconnect_client(open_as(100 + pid, "disk+ro"));
+  }
+}
+
+TEST_F(MarkerTest, UnidentifiedPeerMayBeAnyClient) {
+  close_client(open_as(1));
+  cluster.delete_volume("disk");
+  expect_refusal(kRemote);
+  end_process(1);
+  close_client(open_as(kRemote));
+  cluster.delete_volume("disk");
+  expect_refusal(2);
+  start_writer(2, attach_token());
+}
+
+TEST_F(MarkerTest, DisconnectCommandsOfAllConnectionsDeleteTheMarker) {
+  for (const uint32_t pid : {1U, kRemote}) {
+    NbdTestClient& first = open_as(pid, "disk+ro");
+    NbdTestClient& second = open_as(pid, "disk+ro");
+    disconnect_client(first);
+    cluster.delete_volume("disk");
+    expect_refusal(pid, "disk+ro");
+    disconnect_client(second);
+    world.run_for(1s);
+    cut_gateway_power();
+    disconnect_client(open_as(pid, "disk+ro"));
+  }
+}
+
+TEST_F(MarkerTest, DisconnectCommandOfALaterConnectionKeepsTheMarker) {
+  close_client(open_as(kRemote, "disk+ro"));
+  disconnect_client(open_as(kRemote, "disk+ro"));
+  cluster.delete_volume("disk");
+  expect_refusal(kRemote, "disk+ro");
+}
+
+TEST_F(MarkerTest, UnlockOfALaterVolumeVoidsTheMarkers) {
+  open_as(1);
+  open_as(kRemote);
+  cut_gateway_power();
+  cluster.delete_volume("disk");
+  run_command("unlock {}");
+  start_writer(kRemote);
+}
+
+TEST_F(MarkerTest, UnlockInAnotherClusterCountsOnlyAfterARefusal) {
+  close_client(open_as(kRemote));
+  ++cluster.cluster_id;
+  run_command("unlock {}");
+  expect_refusal(kRemote);
+  run_command("unlock {}");
+  start_writer(kRemote);
+}
+
+TEST_F(MarkerTest, UnlockBeforeARollbackDoesNotConcernAProcess) {
+  close_client(open_as(1, "disk+ro"));
+  run_command("unlock {}");
+  roll_back_volume();
+  expect_refusal(1, "disk+ro");
+}
+
+TEST_F(MarkerTest, UnlockDuringAHandshakeDoesNotConcernItsClient) {
+  cluster.before_change = [this](const Change& change) {
+    if (change.has_open_name()) run_command("unlock {}");
+  };
+  open_as(kRemote);
+  cut_gateway_power();
+  roll_back_volume();
+  cluster.before_change = [](const Change&) {};
+  cluster.get_volume("disk")->table.clear_is_locked();
+  expect_refusal(kRemote);
+}
+
+TEST_F(MarkerTest, ConnectionFromBeforeAnUnlockDoesNotDeleteALaterMarker) {
+  NbdTestClient& earlier = open_as(kRemote, "disk+ro");
+  run_command("unlock {}");
+  close_client(open_as(kRemote, "disk+ro"));
+  disconnect_client(earlier);
+  cluster.delete_volume("disk");
+  expect_refusal(kRemote, "disk+ro");
+}
+
+TEST_F(MarkerTest, KeepsManyMarkers) {
+  constexpr uint32_t kProcessCount = 300;
+  for (uint32_t pid = 1; pid <= kProcessCount; ++pid) open_as(pid, "disk+ro");
+  cut_gateway_power();
+  cluster.delete_volume("disk");
+  for (uint32_t pid = 1; pid <= kProcessCount; ++pid) expect_refusal(pid, "disk+ro");
+}
+
+TEST_F(MarkerTest, DamagedFileRefusesOnlyNamesWithoutAToken) {
+  open_as(1);
+  cut_gateway_power();
+  host.get_disk().find_file("default.0.markers")->corrupt_byte(40);
+  EXPECT_THAT(try_open(), HasSubstr("failed: record 0 of default.0.markers"));
+  start_writer(2, attach_token());
+}
+
+TEST_F(MarkerTest, UnwritableFileRefusesOnlyNewClients) {
+  open_as(1);
+  cut_gateway_power();
+  open_as(1);
+  host.get_disk().set_conditions({.error_probability = 1});
+  EXPECT_THAT(try_open_as(2), HasSubstr("failed: cannot write default.0.markers"));
+  start_writer(1);
+  EXPECT_EQ(list_roles(), "writer");
+  host.get_disk().set_conditions({.error_probability = 0});
+  open_as(2);
+}
+
+TEST_F(MarkerTest, EveryAttachmentHasAMarkerAfterAPowerLoss) {
+  for (uint32_t pid = 1; pid <= 200; ++pid) {
+    select_peer(pid);
+    connect().send_option(nbd::kOptionGo, encode_with_length("disk") + std::string(2, 0));
+    world.run_for(std::chrono::microseconds(world.get_random().generate() % 3000));
+    cut_gateway_power();
+    end_process(pid, ProcessState::kOtherBoot);
+    restart_gateway();
+    ASSERT_EQ(list_roles(), "");
+  }
+  start_writer(201);
+}
+
+}  // namespace
+}  // namespace buddy::test
