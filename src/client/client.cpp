@@ -9,12 +9,16 @@
 #include "client/client_timing.h"
 #include "client/library_attacher.h"
 #include "client/read_sessions.h"
+#include "client/route_cache.h"
 #include "client/route_directory.h"
 #include "client/shared_routes.h"
 #include "client/volume_handles.h"
 
 namespace buddy {
 namespace {
+
+// How long reopen_volume waits for a controller, whose answer is preferred to the cached route.
+constexpr Duration kRouteCacheDelay = 500ms;
 
 class NativeClient final : public Client, public ReadSessionSource {
  public:
@@ -34,8 +38,26 @@ class NativeClient final : public Client, public ReadSessionSource {
     look_up_volume_route(name,
                          [this, callback = std::move(callback)](const Result<proto::Route>& route) {
                            if (!route) return callback(tl::unexpected(route.error()));
+                           route_cache_.store_route(*route);
                            callback(open_route(*route));
                          });
+  }
+
+  void reopen_volume(const std::string& name, VolumeId volume,
+                     Callback<std::shared_ptr<OpenVolume>> callback) override {
+    const uint64_t number = context_.allocate_number();
+    const auto finish = [this, number, callback](const Result<std::shared_ptr<OpenVolume>>& open) {
+      if (const auto timer = reopen_timers_.extract(number)) callback(open);
+    };
+    reopen_timers_[number] = context_.runtime.create_timer([=, this] {
+      if (const auto cached = open_cached_route(name, volume)) finish(cached);
+    });
+    reopen_timers_[number]->start(kRouteCacheDelay);
+    open_volume(name, [=, this](const Result<std::shared_ptr<OpenVolume>>& open) {
+      const bool is_unanswered = !open && is_retryable(open.error().code);
+      const auto cached = is_unanswered ? open_cached_route(name, volume) : nullptr;
+      finish(cached ? cached : open);
+    });
   }
 
   void change_attachments(const std::string& name, proto::AttachmentChange change,
@@ -137,6 +159,7 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   std::shared_ptr<VolumeHandle> open_route(const proto::Route& route) {
     const VolumeId volume{route.volume()};
+    close_if_of_other_cluster(route);
     std::shared_ptr<VolumeHandle> handle = open_volumes_[volume].lock();
     if (handle != nullptr && !handle->get_info().is_closed) return handle;
     std::shared_ptr<VolumeSession>& session = sessions_[volume];
@@ -144,6 +167,33 @@ class NativeClient final : public Client, public ReadSessionSource {
     session = std::make_shared<VolumeSession>(context_, active_sessions_, route);
     open_volumes_[volume] = handle = std::make_shared<VolumeHandle>(context_.runtime, session);
     return handle;
+  }
+
+  // Null if the cache has no such volume.
+  std::shared_ptr<OpenVolume> open_cached_route(const std::string& name, VolumeId volume) {
+    const proto::RouteUpdate* cached = route_cache_.find_route(volume);
+    if (cached == nullptr || cached->routes(0).name() != name) return nullptr;
+    const auto session = sessions_.find(volume);
+    if (session != sessions_.end() && is_of_other_cluster(*session->second, cached->routes(0))) {
+      return nullptr;
+    }
+    for (const proto::DiskAddress& address : cached->addresses()) {
+      if (context_.addresses[DiskId{address.disk()}].empty()) use_address(address);
+    }
+    return open_route(cached->routes(0));
+  }
+
+  static bool is_of_other_cluster(const VolumeSession& session, const proto::Route& route) {
+    const uint64_t cluster_id = session.get_info().cluster_id;
+    return cluster_id != 0 && route.cluster_id() != 0 && cluster_id != route.cluster_id();
+  }
+
+  // A cached route may precede the controllers' first answer, and be that of an earlier cluster.
+  void close_if_of_other_cluster(const proto::Route& route) {
+    const auto session = sessions_.find(VolumeId{route.volume()});
+    if (session != sessions_.end() && is_of_other_cluster(*session->second, route)) {
+      session->second->close({ErrorCode::kNotFound, "the volume belongs to an earlier cluster"});
+    }
   }
 
   // Keeps the volume open until `request` has finished.
@@ -158,16 +208,24 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
   void handle_address(const proto::DiskAddress& entry) {
+    route_cache_.store_address(entry);
+    use_address(entry);
+  }
+
+  void use_address(const proto::DiskAddress& entry) {
     context_.addresses[DiskId{entry.disk()}] = entry.address();
     context_.runtime.prefetch_address(entry.address(), entry.hint());
   }
 
   void handle_route(const proto::Route& route) {
+    route_cache_.store_route(route);
+    close_if_of_other_cluster(route);
     const auto entry = sessions_.find(VolumeId{route.volume()});
     if (entry != sessions_.end()) entry->second->apply_route(route);
   }
 
   void handle_deletion(VolumeId volume) {
+    route_cache_.remove_route(volume);
     const auto entry = sessions_.find(volume);
     if (entry == sessions_.end()) return;
     entry->second->close({ErrorCode::kNotFound,
@@ -206,6 +264,8 @@ class NativeClient final : public Client, public ReadSessionSource {
   boost::unordered_flat_map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
   boost::unordered_flat_map<VolumeId, std::weak_ptr<VolumeHandle>> open_volumes_;
   std::list<std::shared_ptr<VolumeHandle>> command_handles_;
+  RouteCache route_cache_{context_.runtime, context_.options.route_cache_path};
+  std::map<uint64_t, std::unique_ptr<Timer>> reopen_timers_;
   LibraryAttacher attacher_{context_, *this};
 };
 

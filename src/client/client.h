@@ -41,6 +41,8 @@ struct ClientOptions {
   // Optional. Returns how long the request that is being submitted has waited for this client's
   // thread. That counts towards io_timeout, up to half of it, so that every request is attempted.
   std::function<Duration()> get_submit_delay;
+  // Optional. The file that keeps the routes for reopen_volume across restarts.
+  std::string route_cache_path;
   // Optional. It replaces this client's own connections to the controllers.
   SharedRoutes* shared_routes = nullptr;
   // Optional. Without it, this client has each volume's whole limits to itself.
@@ -157,6 +159,12 @@ class Client {
   // Resolves `name` at the controller, and returns the same object if that volume is open already.
   virtual void open_volume(const std::string& name,
                            Callback<std::shared_ptr<OpenVolume>> callback) = 0;
+  // As open_volume, for a caller that expects `volume`. If no controller answers promptly, it uses
+  // that volume's last known route.
+  virtual void reopen_volume(const std::string& name, VolumeId /*volume*/,
+                             Callback<std::shared_ptr<OpenVolume>> callback) {
+    open_volume(name, std::move(callback));
+  }
   // Keeps the volume open for one call of OpenVolume::change_attachments.
   virtual void change_attachments(const std::string& name, proto::AttachmentChange change,
                                   Callback<proto::AttachmentResult> callback) = 0;

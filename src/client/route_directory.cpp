@@ -200,7 +200,8 @@ void RouteDirectory::handle_standby_frame(Frame& frame) {
   // A standby has no cluster until it has read the log.
   if (update.routes().empty() || !accept_cluster(update)) return;
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
-  for (const proto::Route& route : update.routes()) {
+  for (proto::Route& route : *update.mutable_routes()) {
+    route.set_cluster_id(update.cluster_id());
     if (subscriptions_.contains(VolumeId{route.volume()})) handlers_.on_route(route);
   }
 }

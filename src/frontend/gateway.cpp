@@ -143,7 +143,9 @@ std::string get_state_file_path(const GatewayOptions& options, std::string_view 
 }
 
 Result<std::unique_ptr<Gateway>> start_gateway(Runtime& runtime, const GatewayOptions& options) {
-  return start_gateway(runtime, options, create_client(runtime, options.client));
+  ClientOptions client_options = options.client;
+  client_options.route_cache_path = get_state_file_path(options, "routes");
+  return start_gateway(runtime, options, create_client(runtime, client_options));
 }
 
 Result<std::unique_ptr<Gateway>> start_gateway(Runtime& runtime, const GatewayOptions& options,

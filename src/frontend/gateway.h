@@ -24,7 +24,7 @@ struct GatewayOptions {
   ClientOptions client{.io_timeout = 30min};
   // "unix:/path" or "host:port". NBD has no authentication, so prefer Unix sockets and loopback.
   std::vector<std::string> listen_addresses = {"unix:/run/buddy/nbd.sock"};
-  // Holds the markers, in files whose names start with state_name.
+  // Holds the markers and the cached routes, in files whose names start with state_name.
   std::string state_directory;
   std::string state_name = "default";
   // Wildcard patterns of the programs that are identified by their process. A relay must not match,

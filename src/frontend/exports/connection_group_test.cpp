@@ -137,9 +137,9 @@ TEST_F(ConnectionTest, NewConnectionOfAProcessFollowsTheRequestsOfAClosedOne) {
   cluster.stalled_name = "disk";
   closed.send_write(0, std::string(300 * kKiB, 'a'));
   closed.send_command(nbd::kDisconnect);
-  world.run_for(10ms);
+  world.run_for(100ms);
   closed.stream.reset();
-  world.run_for(10ms);
+  world.run_for(100ms);
   world.schedule(1s, [this] { cluster.stalled_name.clear(); });
   open_as(1);
   EXPECT_EQ(cluster.data[300 * kKiB - 1], std::byte{'a'});

@@ -99,8 +99,16 @@ class ExportOpener::Opening {
   }
 
   void open_volume() {
-    context_.client.open_volume(get_volume_name(name_.path),
-                                continue_with<std::shared_ptr<OpenVolume>>(&Opening::check_volume));
+    const auto callback = continue_with<std::shared_ptr<OpenVolume>>(&Opening::check_volume);
+    // This gateway may have missed a deletion, so a new client of a name needs the controller.
+    const VolumeId known_volume =
+        name_.needs_marker() && !name_.is_snapshot() && peer_.process
+            ? context_.markers.find_volume(name_.get_marker_name(), *peer_.process)
+            : name_.volume;
+    if (known_volume == VolumeId{}) {
+      return context_.client.open_volume(get_volume_name(name_.path), callback);
+    }
+    context_.client.reopen_volume(name_.path, known_volume, callback);
   }
 
   void check_volume(const std::shared_ptr<OpenVolume>& volume) {
@@ -108,8 +116,8 @@ class ExportOpener::Opening {
     if (name_.kind == Kind::kEndpoint && volume_->get_info().id != name_.volume) {
       return fail({ErrorCode::kFenced,
                    fmt::format("this endpoint belongs to another volume {0:?} than the one that "
-                               "has this name now; run `buddy volume attach {1} --name NAME`",
-                               name_.path, name_.path)});
+                               "has this name now; run `buddy volume attach {0} --name NAME`",
+                               name_.path)});
     }
     inspect_table();
   }

@@ -122,6 +122,11 @@ void MarkerTable::apply_unlocks(const std::string& name, const ExportIdentity& i
   }
 }
 
+VolumeId MarkerTable::find_volume(const std::string& name, const ProcessId& process) const {
+  const auto entry = markers_.find({name, process});
+  return entry == markers_.end() ? VolumeId{} : entry->second->record.identity.volume;
+}
+
 bool MarkerTable::has_exited(const std::string& name, const ProcessId& process) const {
   if (is_bug_seeded("exit_needs_no_proof")) return true;
   const ProcessState state = runtime_.get_process_state(process);

@@ -52,6 +52,8 @@ class MarkerTable {
   // the others. Call it before check_peer.
   void apply_unlocks(const std::string& name, const ExportIdentity& identity,
                      const UnlockState& current);
+  // The volume that the process has opened under the name, or 0.
+  VolumeId find_volume(const std::string& name, const ProcessId& process) const;
   // Whether the process has provably exited. Only its marker proves that for an earlier boot.
   bool has_exited(const std::string& name, const ProcessId& process) const;
 
