@@ -2,6 +2,7 @@
 
 #include "command_line/command.h"
 #include "daemon/daemons.h"
+#include "daemon/gateway_upgrade.h"
 #include "runtime/daemon_log.h"
 #include "runtime/file_system.h"
 
@@ -15,9 +16,30 @@ class ServerCommand : public Command {
 };
 
 class GatewayCommand : public Command {
-  Result<> run(const GlobalOptions& global) override {
-    return global.get_config_path().and_then(load_gateway_config).and_then(run_gateway);
+  void declare_options(OptionList& options) override {
+    options.add_flag(
+        "--check-upgrade", is_checking_upgrade_,
+        "List the clients of release 0.3.0 or earlier that will not continue, and exit");
   }
+
+  Result<> run(const GlobalOptions& global) override {
+    const auto config = global.get_config_path().and_then(load_gateway_config);
+    RETURN_IF_ERROR(config);
+    if (!is_checking_upgrade_) return run_gateway(*config);
+    const auto losses = list_upgrade_losses(config->options);
+    RETURN_IF_ERROR(losses);
+    for (const std::string& line : *losses) fmt::print("{}\n", line);
+    if (losses->empty()) {
+      fmt::print("The session files have no client that the upgrade will refuse.\n");
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} clients will not continue; stop them, and after the upgrade start them "
+                      "with the URI of `buddy volume attach`",
+                      losses->size());
+  }
+
+  bool is_checking_upgrade_ = false;
 };
 
 class ControllerCommand : public Command {

@@ -5,6 +5,7 @@
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "daemon/gateway_loops.h"
+#include "daemon/gateway_upgrade.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 #include "runtime/process_identity.h"
@@ -48,6 +49,7 @@ Result<> run_gateway(const GatewayConfig& config) {
   RETURN_IF_ERROR(create_private_directory(options.state_directory));
   auto loop = create_daemon_loop(config);
   RETURN_IF_ERROR(loop);
+  RETURN_IF_ERROR(convert_session_files(config.options));
   GatewayLoops gateway(**loop, options);
   RETURN_IF_ERROR(gateway.start());
   for (const std::string& address : options.listen_addresses) {

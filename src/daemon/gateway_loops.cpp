@@ -81,7 +81,7 @@ void GatewayLoops::collect_metrics(std::function<void(MetricList)> on_collected)
                      });
 }
 
-size_t GatewayLoops::select_loop(const std::string& volume_name) const {
+size_t GatewayLoops::get_loop_index(const std::string& volume_name) {
   return compute_checksum(std::as_bytes(std::span(volume_name))) % kLoopCount;
 }
 

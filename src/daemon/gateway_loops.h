@@ -13,6 +13,10 @@ namespace buddy {
 // Except for those of LoopGroup, the methods are for the main thread. See journal/gateway-loops.md.
 class GatewayLoops final : public LoopGroup {
  public:
+  static constexpr size_t kLoopCount = 8;
+
+  static size_t get_loop_index(const std::string& volume_name);
+
   GatewayLoops(EventLoop& main_loop, GatewayOptions options);
 
   Result<> start();
@@ -20,13 +24,13 @@ class GatewayLoops final : public LoopGroup {
   void shut_down(std::function<void()> on_stopped);
   void collect_metrics(std::function<void(MetricList)> on_collected);
 
-  size_t select_loop(const std::string& volume_name) const override;
+  size_t select_loop(const std::string& volume_name) const override {
+    return get_loop_index(volume_name);
+  }
   bool try_move_connection(size_t source_index, Stream& stream,
                            const MovedConnection& connection) override;
 
  private:
-  static constexpr size_t kLoopCount = 8;
-
   struct Member {
     EventLoop* loop = nullptr;         // Null until it has started.
     std::unique_ptr<Gateway> gateway;  // Belongs to the thread of `loop`.

@@ -41,6 +41,10 @@ Result<std::string> read_proc_file(const std::string& path) {
                     path, describe_errno(errno));
 }
 
+uint32_t hash_boot_id(const std::string& boot_id) {
+  return static_cast<uint32_t>(compute_checksum(std::as_bytes(std::span(boot_id)))) | 1;
+}
+
 // The identity that this process gives to every process, without a pid.
 Result<ProcessId> get_observer() {
   thread_local std::optional<ProcessId> observer;
@@ -52,9 +56,7 @@ Result<ProcessId> get_observer() {
   if (stat("/proc/self/ns/pid", &status) != 0) {
     return make_file_error("examine", "/proc/self/ns/pid");
   }
-  observer = {
-      .boot_hash = static_cast<uint32_t>(compute_checksum(std::as_bytes(std::span(boot_id)))) | 1,
-      .pid_namespace = static_cast<uint32_t>(status.st_ino)};
+  observer = {hash_boot_id(boot_id), static_cast<uint32_t>(status.st_ino)};
   return *observer;
 }
 
@@ -175,6 +177,13 @@ Result<PeerIdentity> inspect_process(pid_t pid) {
       !peer && peer.error().code == ErrorCode::kNotFound && (kill(pid, 0) == 0 || errno == EPERM);
   if (!is_hidden) return peer;
   return PeerIdentity{.description = fmt::format("pid {}, which /proc hides", pid)};
+}
+
+std::optional<ProcessId> make_process_id(const std::string& boot_id, uint32_t pid,
+                                         uint64_t start_ticks) {
+  const Result<ProcessId> observer = get_observer();
+  if (!observer) return std::nullopt;
+  return ProcessId{hash_boot_id(boot_id), observer->pid_namespace, pid, start_ticks};
 }
 
 ProcessState get_process_state(const ProcessId& process) {

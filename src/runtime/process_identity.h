@@ -21,6 +21,10 @@ pid_t find_unix_sender(int socket);
 // after a transient error.
 Result<PeerIdentity> inspect_process(pid_t pid);
 
+// For a process that this pid namespace has seen in the boot `boot_id`. Empty without /proc.
+std::optional<ProcessId> make_process_id(const std::string& boot_id, uint32_t pid,
+                                         uint64_t start_ticks);
+
 // Both as in Runtime.
 ProcessState get_process_state(const ProcessId& process);
 std::unique_ptr<ProcessWatch> watch_process(LoopContext& context, const ProcessId& process,

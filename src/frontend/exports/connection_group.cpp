@@ -74,8 +74,8 @@ ExportHandle::ExportHandle(Runtime& runtime, ConnectionGroupTable& groups,
 }
 
 bool ExportHandle::may_abort_connection() const {
-  // An unidentified client survives only one break, and nbd-client's process has exited.
-  if (!group_->process) return !group_->name.needs_marker();
+  // An unidentified attachment survives only one break, and nbd-client's process has exited.
+  if (!group_->process) return !group_->attachment || group_->name.has_token();
   return runtime_.get_process_state(*group_->process) == ProcessState::kRunning;
 }
 

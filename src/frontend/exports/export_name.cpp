@@ -40,7 +40,8 @@ Result<ExportName> parse_export_name(const std::string& text) {
   const bool is_snapshot = is_snapshot_path(path);
   if (path == text) return ExportName{is_snapshot ? kSnapshot : kBare, path};
   const std::string suffix = text.substr(path.size() + 1);
-  if (suffix == "ro") return ExportName{is_snapshot ? kSnapshot : kReadOnly, path};
+  if (suffix == "ro" && is_snapshot) return ExportName{kSnapshot, path};
+  if (suffix == "ro") return ExportName{.kind = kReadOnly, .path = path, .suffix = suffix};
   if (is_snapshot) {
     ExportName name{kPinnedSnapshot, path};
     const char* end = suffix.data() + suffix.size();
@@ -56,7 +57,10 @@ Result<ExportName> parse_export_name(const std::string& text) {
   if (const std::optional<Endpoint> endpoint = parse_endpoint(text)) {
     return ExportName{kEndpoint, path, endpoint->token, endpoint->volume};
   }
-  if (is_valid_tag(suffix)) return ExportName{kFormerTag, path, make_former_tag_token(suffix)};
+  if (is_valid_tag(suffix)) {
+    return ExportName{
+        .kind = kFormerTag, .path = path, .token = make_former_tag_token(suffix), .suffix = suffix};
+  }
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid text after {:?}: expected VOLUME, VOLUME+ro, VOLUME@NAME, or the "
                     "export that `buddy volume attach` prints",

@@ -22,14 +22,16 @@ struct ExportName {
   bool is_snapshot() const { return kind == Kind::kSnapshot || kind == Kind::kPinnedSnapshot; }
   // Whether the name may mean other data after a reconnect.
   bool needs_marker() const { return !has_token() && kind != Kind::kPinnedSnapshot; }
-  // Requires needs_marker().
-  std::string get_marker_name() const { return kind == Kind::kReadOnly ? path + "+ro" : path; }
+  bool may_have_markers() const { return needs_marker() || kind == Kind::kFormerTag; }
+  // Under which the name's markers are kept. A former tag has only those of an upgrade.
+  std::string get_marker_name() const { return suffix.empty() ? path : path + '+' + suffix; }
 
   Kind kind = Kind::kBare;
   std::string path;  // VOLUME or VOLUME@NAME.
   std::string token;
   VolumeId volume{};         // Of kEndpoint.
   uint64_t snapshot_id = 0;  // Of kPinnedSnapshot.
+  std::string suffix;        // Of kReadOnly and kFormerTag.
 };
 
 // VOLUME or VOLUME@NAME.

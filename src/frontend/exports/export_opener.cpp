@@ -44,10 +44,10 @@ class ExportOpener::Opening {
         timer_(context_.runtime.create_timer([this] { (this->*next_step_)(); })) {}
 
   void resolve_name() {
-    if (name_.needs_marker() && context_.markers.is_loading()) {
+    if (name_.may_have_markers() && context_.markers.is_loading()) {
       return poll_again(&Opening::resolve_name);
     }
-    if (name_.needs_marker() && !context_.markers.get_load_result()) {
+    if (name_.may_have_markers() && !context_.markers.get_load_result()) {
       return fail(context_.markers.get_load_result().error());
     }
     if (name_.is_snapshot()) {
@@ -134,7 +134,7 @@ class ExportOpener::Opening {
     if (peer_.job_parent && find_attachment(peer_.job_parent) != nullptr) {
       peer_.process = peer_.job_parent;
     }
-    if (name_.needs_marker()) {
+    if (name_.may_have_markers()) {
       context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_);
     }
     if (const Result<> result_of_check = check_markers(); !result_of_check) {
@@ -144,7 +144,7 @@ class ExportOpener::Opening {
   }
 
   Result<> check_markers() const {
-    if (!name_.needs_marker()) return {};
+    if (!name_.may_have_markers()) return {};
     return context_.markers.check_peer(name_.get_marker_name(), peer_.process, identity_);
   }
 

@@ -28,6 +28,8 @@ ExportIdentity get_export_identity(const std::string& path, const SnapshotInfo& 
 
 // An observation of the volume that an export name starts with.
 struct UnlockState {
+  bool operator==(const UnlockState&) const = default;
+
   ExportIdentity identity;  // The volume 0 means that there has been none.
   uint64_t unlock_count = 0;
 };

@@ -29,7 +29,10 @@ bool may_be_client(const MarkerRecord& record, const std::optional<ProcessId>& p
 // that was not fenced then, such as one that a later rollback has fenced.
 bool has_later_unlock(const MarkerRecord& record, const UnlockState& current) {
   const ExportIdentity& checked = record.last_check.identity;
-  if (checked.volume == VolumeId{} || checked.random_id != current.identity.random_id) return false;
+  // Every `unlock` follows the sessions of a converted marker, which does not know its cluster.
+  const bool is_same_cluster =
+      checked.random_id == 0 || checked.random_id == current.identity.random_id;
+  if (checked.volume == VolumeId{} || !is_same_cluster) return false;
   if (checked.volume != current.identity.volume) {
     return checked.volume < current.identity.volume && current.unlock_count != 0;
   }
@@ -70,13 +73,15 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
     const std::optional<MarkerRecord> record = decode_marker(encoded);
     if (!record) return make_error(ErrorCode::kDamaged, "marker {} is incomplete", slot);
     std::shared_ptr<Marker>& marker = markers_[{record->export_name, record->process}];
-    // A power loss has kept an older marker's slot, but not its deletion. Each must still refuse.
+    // An upgrade has added several, or a power loss has undone a deletion. Each must still refuse.
     if (marker != nullptr) {
       marker->record.is_revoked |=
           record->is_revoked || record->identity != marker->record.identity;
-      marker->record.last_check = {};
+      if (record->last_check != marker->record.last_check) marker->record.last_check = {};
       file_->store_record(marker->slot, encode_marker(marker->record));
-      file_->call_when_durable([this, slot = slot](const Result<>&) { file_->free_slot(slot); });
+      file_->call_when_durable([this, slot = slot](const Result<>& result) {
+        if (result) file_->free_slot(slot);
+      });
       continue;
     }
     marker = std::make_shared<Marker>(

@@ -34,15 +34,15 @@ bool is_fenced(const ConnectionGroup& group, const proto::AttachmentTable& table
 
 // The unread bytes of a closed connection may hold its disconnect command, or writes that its
 // client will repeat. Returns false while the new connection must wait for them.
-bool drain_closed_connections(const ConnectionGroup& group, bool is_replaced, bool has_timed_out) {
+bool drain_ending_connections(const ConnectionGroup& group, bool is_replaced, bool has_timed_out) {
   if (group.state == State::kReleasing) return has_timed_out;
   if (is_replaced && is_bug_seeded("join_skips_drain")) return true;
   for (PeerConnection* connection : std::vector(group.connections)) {
-    if (!connection->has_peer_closed()) continue;
+    if (!connection->has_peer_closed() && !connection->is_disconnecting()) continue;
     if (!has_timed_out) return false;
     // Another client that has only stopped sending awaits its replies.
     if (is_replaced || connection->has_peer_hung_up()) {
-      connection->close_with_error("the client has closed, and a new connection waits");
+      connection->close_with_error("the client has ended, and a new connection waits");
     }
   }
   return true;
@@ -87,7 +87,7 @@ OlderConnections settle_older_connections(const ConnectionGroupTable::GroupList&
     if (!is_same && name.has_token()) continue;
     if (group->state == State::kOpening) {
       is_decided &= !is_same;
-    } else if (!drain_closed_connections(*group, is_same, has_timed_out)) {
+    } else if (!drain_ending_connections(*group, is_same, has_timed_out)) {
       is_decided = false;
     } else if (is_same && group->state == State::kOpen) {
       const Verdict verdict = settle_conflict(*group, process, table, has_timed_out);

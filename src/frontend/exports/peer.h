@@ -35,6 +35,8 @@ class PeerConnection {
   virtual bool has_peer_closed() const = 0;
   virtual bool has_peer_hung_up() const = 0;
   virtual Duration probe_peer() = 0;
+  // The client has sent a disconnect command, and may still await replies.
+  virtual bool is_disconnecting() const = 0;
   // Logs the reason and closes. Calls ExportHandle::handle_close before it returns, unless the
   // client has sent a disconnect command.
   virtual void close_with_error(std::string_view reason) = 0;
