@@ -18,7 +18,7 @@ ConnectionGroupTable::GroupList ConnectionGroupTable::list_groups(const OpenVolu
 
 std::shared_ptr<ConnectionGroup> ConnectionGroupTable::add_group(ConnectionGroup group) {
   CHECK(group.state == State::kOpening);
-  CHECK_EQ(group.marker != nullptr, group.name.needs_marker());
+  CHECK(group.marker != nullptr || !group.name.needs_marker());
   if (OpenVolume* volume = group.volume.get()) {
     volume->set_reconnect_handler([this, volume, name = group.name.path] {
       for (const auto& other : list_groups(*volume)) {

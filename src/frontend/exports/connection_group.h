@@ -25,7 +25,7 @@ struct ConnectionGroup {
   ExportName name;
   std::optional<ProcessId> process;
   std::shared_ptr<OpenVolume> volume;           // Null for a snapshot.
-  std::shared_ptr<MarkerTable::Marker> marker;  // Null unless the name needs one.
+  std::shared_ptr<MarkerTable::Marker> marker;  // May be null unless the name needs one.
   // These two are set from kOpen on.
   std::shared_ptr<AttachedVolume> data;
   std::optional<proto::Attachment> attachment;

@@ -70,6 +70,18 @@ TEST_F(AttachmentEndTest, ConnectionOutlivesItsProcess) {
   EXPECT_EQ(list_roles(), "");
 }
 
+TEST_F(AttachmentEndTest, TokenOutlastsItsProcess) {
+  const std::string endpoint = attach_token();
+  restart_gateway();
+  start_writer(1, endpoint);
+  world.run_for(1s);
+  restart_gateway();
+  EXPECT_TRUE(get_table().attachments(0).has_process());
+  end_process(1);
+  EXPECT_FALSE(get_table().attachments(0).has_process());
+  EXPECT_EQ(list_roles(), "writer");
+}
+
 TEST_F(AttachmentEndTest, ExitNeedsProof) {
   close_client(start_writer(1));
   end_process(1, ProcessState::kUnknown);
@@ -131,14 +143,12 @@ TEST_F(ConnectionTest, ConcurrentHandshakesOfAProcessShareAGeneration) {
   EXPECT_EQ(list_roles(), "");
 }
 
-TEST_F(ConnectionTest, NewConnectionOfAProcessFollowsTheRequestsOfAClosedOne) {
+TEST_F(ConnectionTest, NewConnectionOfAProcessFollowsTheRequestsOfAnEndingOne) {
   cluster.max_bytes_per_second = 256 * kKiB;
-  NbdTestClient& closed = start_writer(1);
+  NbdTestClient& ending = start_writer(1);
   cluster.stalled_name = "disk";
-  closed.send_write(0, std::string(300 * kKiB, 'a'));
-  closed.send_command(nbd::kDisconnect);
-  world.run_for(100ms);
-  closed.stream.reset();
+  ending.send_write(0, std::string(300 * kKiB, 'a'));
+  ending.send_command(nbd::kDisconnect);
   world.run_for(100ms);
   world.schedule(1s, [this] { cluster.stalled_name.clear(); });
   open_as(1);

@@ -39,6 +39,12 @@ std::string get_export_path(const std::string& text);
 // VOLUME.
 std::string get_volume_name(const std::string& text);
 
+// The marker of a token's process only gets that process's exit reported. No export has this name,
+// so it refuses nobody.
+inline std::string get_token_marker_name(const std::string& volume_name) {
+  return volume_name + '+';
+}
+
 // No error repeats a token.
 Result<ExportName> parse_export_name(const std::string& text);
 

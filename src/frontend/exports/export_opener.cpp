@@ -195,13 +195,15 @@ class ExportOpener::Opening {
     if (name_.needs_marker()) {
       group.marker = context_.markers.begin_use(
           {name_.get_marker_name(), peer_.process, identity_, unlock_state_});
+    } else if (name_.has_token() && peer_.process && context_.markers.is_usable()) {
+      group.marker = context_.markers.begin_use({get_token_marker_name(name_.path), peer_.process});
     }
     group_ = context_.groups.add_group(std::move(group));
     sync_marker(step);
   }
 
   void sync_marker(Step step) {
-    if (group_->marker == nullptr) return (this->*step)();
+    if (!name_.needs_marker()) return (this->*step)();
     context_.markers.call_when_durable(lifetime_.guard([this, step](const Result<>& result) {
       if (!result) return fail(result.error());
       if (!is_client_waiting()) return abandon();
@@ -280,7 +282,7 @@ class ExportOpener::Opening {
     }
     if (result->has_attachment()) group_->attachment = result->attachment();
     group_->data = volume_->create_view(get_volume_access(*result));
-    if (group_->marker == nullptr || result->table().unlock_count() == unlock_state_.unlock_count) {
+    if (!name_.needs_marker() || result->table().unlock_count() == unlock_state_.unlock_count) {
       return finish_group();
     }
     unlock_state_.unlock_count = result->table().unlock_count();

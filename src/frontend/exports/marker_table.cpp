@@ -22,7 +22,8 @@ bool may_be_client(const MarkerRecord& record, const std::optional<ProcessId>& p
   if (is_bug_seeded("process_marker_is_ignored")) return !record.process;
   if (is_bug_seeded("marker_refuses_all_processes")) return true;
   if (is_bug_seeded("marker_needs_same_identity")) return record.process == process;
-  return !record.process || !process || record.process == process;
+  return !record.process || !process ||
+         may_be_same_process(encode_process(*record.process), encode_process(*process));
 }
 
 // Whether an operator has declared the marker's client stopped. That says nothing about a process
@@ -167,7 +168,7 @@ void MarkerTable::record_check(Marker& marker, const UnlockState& current) {
 }
 
 void MarkerTable::call_when_durable(SlotFile::Callback callback) {
-  if (is_loading() || !get_load_result()) return callback({});
+  if (!is_usable()) return callback({});
   file_->call_when_durable(std::move(callback));
 }
 
@@ -200,8 +201,11 @@ void MarkerTable::await_exit(Marker& marker) {
         runtime_.watch_process(*record.process, [this, &marker] { await_exit(marker); });
     return;
   }
-  // Only a bare name has attachments.
-  if (record.export_name != get_volume_name(record.export_name)) return remove_marker(marker);
+  const std::string volume_name = get_volume_name(record.export_name);
+  if (record.export_name != volume_name &&
+      record.export_name != get_token_marker_name(volume_name)) {
+    return remove_marker(marker);  // A reader without an attachment.
+  }
   marker.state = State::kExited;
   marker.exit_report = std::make_unique<RetriedChange>(
       runtime_, std::bind_front(&MarkerTable::report_exit, this, record),
@@ -212,7 +216,7 @@ void MarkerTable::report_exit(const MarkerRecord& record, const RetriedChange::C
   proto::AttachmentChange change;
   *change.mutable_report_exit()->mutable_process() = encode_process(record.process.value());
   // If the name means another volume by now, that one does not know the process.
-  client_.open_volume(record.export_name, [=, this](const auto& volume) {
+  client_.open_volume(get_volume_name(record.export_name), [=, this](const auto& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
     const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), *volume);
     (*volume)->change_attachments(change, [=, this](const auto& result) {

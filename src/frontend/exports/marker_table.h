@@ -43,6 +43,7 @@ class MarkerTable {
   bool is_loading() const { return !load_result_; }
   // After a failure, the markers are unknown, so no name that needs one may be opened.
   const Result<>& get_load_result() const { return load_result_.value(); }
+  bool is_usable() const { return !is_loading() && get_load_result().has_value(); }
 
   // Fails if a peer with `process`, or an unidentified one, may be the client of a marker for
   // which the name has meant something other than `identity`.

@@ -44,6 +44,17 @@ TEST_F(MarkerTest, UnidentifiedPeerMayBeAnyClient) {
   start_writer(2, attach_token());
 }
 
+TEST_F(MarkerTest, GatewayInAnotherPidNamespaceRefusesTheSameProcess) {
+  open_as(1);
+  cut_gateway_power();
+  cluster.delete_volume("disk");
+  ProcessId process = make_process_id(1);
+  ++process.pid_namespace;
+  ++process.pid;
+  client_host->set_identity(PeerIdentity{"pid 2", process, {"kvm"}});
+  EXPECT_THAT(try_open(), match_refusal());
+}
+
 TEST_F(MarkerTest, DisconnectCommandsOfAllConnectionsDeleteTheMarker) {
   for (const uint32_t pid : {1U, kRemote}) {
     NbdTestClient& first = open_as(pid, "disk+ro");

@@ -86,24 +86,28 @@ Deployment::Deployment(ClusterOptions options)
 }
 
 void Deployment::add_gateways() {
-  std::vector<std::string> addresses;
   for (uint32_t index = 0; index < options_.gateway_count; ++index) {
     const std::string name = fmt::format("gateway-{}", index);
-    addresses.push_back(fmt::format("{}:{}", name, kNbdPort));
-    GatewayOptions options{.client = client_options_, .listen_addresses = {addresses.back()}};
+    GatewayOptions options{.client = client_options_,
+                           .listen_addresses = {fmt::format("{}:{}", name, kNbdPort)}};
     options.client.gateway_name = name;
     gateways_.emplace_back(world_, name, options).start();
   }
   for (uint32_t index = 0; index < options_.gateway_count; ++index) {
-    clients_
-        .emplace_back(world_, fmt::format("guest-{}", index),
-                      GuestOptions{.gateway_addresses = addresses,
-                                   .is_local = index % 2 == 0,
-                                   .has_proxy = options_.has_guest_proxy,
-                                   .may_force = options_.is_gateway_forced},
-                      observations_)
-        .start();
+    GuestOptions options = make_guest_options();
+    options.is_local = index % 2 == 0;
+    options.has_proxy = options_.has_guest_proxy;
+    options.may_force = options_.may_guests_force;
+    clients_.emplace_back(world_, fmt::format("guest-{}", index), options, observations_).start();
   }
+}
+
+GuestOptions Deployment::make_guest_options() {
+  GuestOptions options{.get_operator = [this]() -> Client& { return get_control_client(); }};
+  for (const SimulatedGateway& gateway : gateways_) {
+    options.gateway_hosts.push_back(&gateway.get_host());
+  }
+  return options;
 }
 
 Client& Deployment::get_control_client() {

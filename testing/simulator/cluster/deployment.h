@@ -31,10 +31,10 @@ struct ClusterOptions {
   uint64_t snapshot_interval_records = 5000;
   proto::ClusterSettings settings;
   // Each gateway comes with a guest, which uses all gateways. The guests follow the native clients
-  // in get_clients(), and every second one is remote. The first gateway may force its attaches.
+  // in get_clients(), and every second one is remote.
   uint32_t gateway_count = 0;
-  bool is_gateway_forced = false;
-  bool has_guest_proxy = true;  // See GuestOptions::has_proxy.
+  bool may_guests_force = false;  // See GuestOptions::may_force.
+  bool has_guest_proxy = true;    // See GuestOptions::has_proxy.
   // Unless 0, server n has the physical_host n % host_count. It still fails by itself.
   uint32_t host_count = 0;
   // Prints every fault, log record and message on standard output.
@@ -68,6 +68,8 @@ class Deployment {
   std::deque<SimulatedGateway>& get_gateways() { return gateways_; }
   // A client on the administrator's host, which never attaches.
   Client& get_control_client();
+  // For a local guest of any gateway.
+  GuestOptions make_guest_options();
   const ClientOptions& get_client_options() const { return client_options_; }
   std::vector<SimulatedProcess*> list_processes();
   SimulatedAdministrator& get_administrator() { return *administrator_; }
@@ -117,9 +119,9 @@ class Deployment {
   std::deque<SimulatedServer> servers_;
   ClientOptions client_options_;
   std::deque<SimulatedGateway> gateways_;
-  std::deque<SimulatedClient> clients_;
   SimulatedHost* administrator_host_ = nullptr;
-  std::unique_ptr<Client> control_client_;
+  std::unique_ptr<Client> control_client_;  // The destruction of a guest uses it.
+  std::deque<SimulatedClient> clients_;
   std::unique_ptr<SimulatedAdministrator> administrator_;
 };
 

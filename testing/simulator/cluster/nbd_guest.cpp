@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <list>
 
+#include "attachment/endpoint.h"
 #include "checkers/sector_content.h"
 #include "client/completion_queue.h"
 #include "common/check.h"
+#include "common/lifetime.h"
 #include "common/log.h"
 #include "rpc/lineage.h"
 #include "simulator/cluster/nbd_client_connection.h"
+#include "simulator/cluster/simulated_administrator.h"
 
 namespace buddy {
 namespace {
@@ -23,10 +26,7 @@ constexpr int kMaxNotFoundCount = 32;
 constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
 constexpr auto kReadOnlyMessage = "read-only";
 constexpr uint64_t kKeepaliveCookie = 0;
-// Small, so that one child sometimes serves several guests.
-constexpr uint64_t kProxyChildCount = 2;
-
-enum class Proxy { kNone, kForking, kSingleProcess };
+constexpr auto kIdentityRefusalText = "cannot be told from";
 
 [[noreturn]] void fail_unsupported() {
   fail_check(__FILE__, __LINE__, "NBD does not have this operation");
@@ -45,28 +45,45 @@ std::vector<BlockStatus> find_zero_sectors(const Buffer& data) {
 class GuestVolume final : public AttachedVolume {
  public:
   GuestVolume(SimulatedHost& host, const GuestOptions& options, const std::string& name,
-              Callback<void> on_opened)
+              bool is_forced, Callback<void> on_opened)
       : host_(host),
-        address_(
-            options.gateway_addresses[host.generate_random() % options.gateway_addresses.size()]),
+        gateway_host_(
+            *options.gateway_hosts[host.generate_random() % options.gateway_hosts.size()]),
+        address_(fmt::format("{}:{}", gateway_host_.get_name(), kNbdPort)),
+        get_operator_(options.get_operator),
+        name_(name),
         is_reader_(options.is_reader || is_snapshot_path(name)),
-        proxy_(options.has_proxy && host.generate_random() % 2 == 0
-                   ? (host.generate_random() % 2 == 0 ? Proxy::kForking : Proxy::kSingleProcess)
-                   : Proxy::kNone),
-        is_process_known_(proxy_ == Proxy::kNone ? options.is_local : proxy_ != Proxy::kForking),
-        is_tagged_(options.may_use_tag && host.generate_random() % 2 == 0),
-        is_direct_(options.is_local && proxy_ == Proxy::kNone),
-        // A process is one client, so only guests with tags share one.
-        process_id_(!is_process_known_ ? ""
-                    : !is_direct_ && is_tagged_
-                        ? "shared-proxy"
-                        : fmt::format("process-{:x}", host.generate_random())),
-        export_name_(is_tagged_ ? fmt::format("{}+{:x}", name, host.generate_random()) : name),
+        is_direct_(options.is_local && !(options.has_proxy && host.generate_random() % 2 == 0)),
+        process_{
+            .boot_hash = 1, .pid_namespace = 1, .pid = 1, .start_ticks = host.generate_random()},
+        identity_{host.get_name()},
+        export_name_(name),
         on_opened_(std::move(on_opened)),
         callbacks_(host, [](std::function<void()>& callback) { callback(); }),
         reconnect_timer_(host.create_timer([this] { connect(); })),
         silence_timer_(host.create_timer([this] { handle_silence(); })) {
+    if (is_direct_) {
+      identity_.process = process_;
+      identity_.arguments = {"qemu-system-x86_64", options.is_incoming ? "-incoming" : "-S"};
+      gateway_host_.set_process_state(process_, ProcessState::kRunning);
+    } else if (options.is_local) {
+      identity_.process = ProcessId{.boot_hash = 1, .pid_namespace = 1, .pid = 2};
+      identity_.arguments = {"socat"};
+    }
+    const bool has_suffix = options.may_use_token && !is_snapshot_path(name) &&
+                            name.find('+') == std::string::npos && host.generate_random() % 2 == 0;
+    if (has_suffix && !is_reader_) {
+      create_token(is_forced && options.may_force);
+      return;
+    }
+    if (has_suffix) export_name_ += "+ro";
     connect();
+  }
+
+  ~GuestVolume() override {
+    gateway_host_.set_process_state(process_, ProcessState::kEnded);
+    if (token_name_.empty()) return;
+    get_operator_().change_attachments(name_, make_detach(token_name_), [](const auto&) {});
   }
 
   VolumeInfo get_info() const override { return {.size_bytes = size_bytes_, .is_closed = !state_}; }
@@ -140,6 +157,55 @@ class GuestVolume final : public AttachedVolume {
     };
   }
 
+  // Runs `handler` on the guest's host, which may be paused while the operator's is not.
+  void send_change(const proto::AttachmentChange& change,
+                   const std::function<void(const proto::AttachmentResult&)>& handler) {
+    get_operator_().change_attachments(
+        name_, change, lifetime_.guard([=, this](const Result<proto::AttachmentResult>& result) {
+          callbacks_.push([=, this] {
+            if (result) return handler(*result);
+            // The writer that was to be replaced may have ended.
+            const bool is_outdated = !change.attach().replaced_name().empty() &&
+                                     result.error().code == ErrorCode::kNotFound;
+            handle_close({is_outdated ? ErrorCode::kUnavailable : result.error().code,
+                          result.error().message});
+          });
+        }));
+  }
+
+  void create_token(bool replaces_writer) {
+    token_name_ = fmt::format("guest-{:x}", process_.start_ticks);
+    get_operator_().look_up_volume(
+        name_, lifetime_.guard([=, this](const Result<VolumeInfo>& info) {
+          if (!info) return callbacks_.push([=, this] { handle_close(info.error()); });
+          send_change(make_inspection(), [=, this](const proto::AttachmentResult& inspected) {
+            const auto* writer = find_by_role(inspected.table(), proto::Attachment::WRITER);
+            proto::AttachmentChange change = make_attach(
+                token_name_, writer != nullptr && replaces_writer ? writer->name() : "");
+            change.mutable_attach()->set_gateway(gateway_host_.get_name());
+            send_change(change, [=, this](const proto::AttachmentResult& attached) {
+              export_name_ = format_endpoint({name_, info->id, attached.attachment().token()});
+              connect();
+            });
+          });
+        }));
+  }
+
+  bool has_token() const { return !token_name_.empty() || parse_endpoint(name_).has_value(); }
+
+  // Marks the refusals that another client of the name can justify, without being a writer.
+  Error classify_refusal(const Error& error) const {
+    const bool is_by_marker = error.message.find("may be one that opened") != std::string::npos;
+    CHECK(!(is_by_marker && has_token()));
+    const bool is_uncertain = !is_direct_ && !has_token();
+    if (error.code != ErrorCode::kAttachedElsewhere || !(is_by_marker || is_uncertain))
+      return error;
+    const bool is_locked = error.message.find("locked name") != std::string::npos;
+    return {error.code,
+            fmt::format("{} another client of export '{}': {}{}", kIdentityRefusalText, name_,
+                        error.message, is_locked && has_sent_write_ ? kUncertainGuestSuffix : "")};
+  }
+
   void submit(nbd::RequestHeader header, Buffer data, Callback<Buffer> callback) {
     header.cookie = ++last_cookie_;
     requests_.push_back({header, std::move(data), std::move(callback)});
@@ -150,6 +216,7 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void connect() {
+    host_.set_identity(identity_);
     connection_ = std::make_unique<NbdClientConnection>(
         host_.connect(address_), export_name_,
         NbdClientConnection::Handlers{
@@ -236,33 +303,24 @@ class GuestVolume final : public AttachedVolume {
   void handle_silence() {
     silence_timer_->start(kSilenceTimeout);
     if (connection_ == nullptr || (connection_->is_open() && requests_.empty())) return;
-    // The connections of a process without a tag are concurrent, so it must not abandon one.
-    if (!is_process_known_ || (is_tagged_ && !is_direct_) || !connection_->is_open()) {
+    // The connections of an identified process are concurrent, so it must not abandon one.
+    if (!is_direct_ || !connection_->is_open()) {
       return handle_close({ErrorCode::kTimeout, "the gateway does not answer"});
     }
     // Stands for the close that a local process gets when its gateway's host loses power.
     connection_->send_command({.command = nbd::kFlush, .cookie = kKeepaliveCookie});
   }
 
-  void handle_close(const Error& error) {
-    // Until the proxy closes the abandoned connection, the gateway sees a live writer there.
-    const bool is_own_competitor = proxy_ == Proxy::kForking && !is_tagged_ &&
-                                   host_.get_network().has_undelivered_close(host_);
+  void handle_close(const Error& cause) {
+    const Error error = classify_refusal(cause);
     connection_.reset();
-    CHECK(!((is_process_known_ || is_tagged_) && is_identity_refusal(error)));
     if (on_opened_) {
       return callbacks_.push([callback = std::exchange(on_opened_, nullptr), error] {
         callback(tl::unexpected(error));
       });
     }
-    if (error.code == ErrorCode::kAttachedElsewhere &&
-        ((error.message == kReadOnlyMessage && !is_own_competitor) ||
-         error.message.find("cannot resume") != std::string::npos) &&
-        ++refusal_count_ == kMaxRefusalCount) {
-      const bool is_uncertain =
-          !is_process_known_ && !is_tagged_ && (has_sent_write_ || proxy_ == Proxy::kForking);
-      return close(
-          {ErrorCode::kFenced, error.message + (is_uncertain ? kUncertainGuestSuffix : "")});
+    if (error.code == ErrorCode::kAttachedElsewhere && ++refusal_count_ == kMaxRefusalCount) {
+      return close({ErrorCode::kFenced, error.message});
     }
     if (error.code == ErrorCode::kUnavailable && error.message.ends_with("does not exist") &&
         ++not_found_count_ == kMaxNotFoundCount) {
@@ -286,14 +344,16 @@ class GuestVolume final : public AttachedVolume {
   }
 
   SimulatedHost& host_;
+  SimulatedHost& gateway_host_;
   const std::string address_;
+  const std::function<Client&()> get_operator_;
+  const std::string name_;
   const bool is_reader_;
-  const Proxy proxy_;
-  const bool is_process_known_;
-  const bool is_tagged_;
   const bool is_direct_;
-  const std::string process_id_;
-  const std::string export_name_;
+  const ProcessId process_;
+  PeerIdentity identity_;
+  std::string token_name_;  // Empty unless the operator creates a token for this guest.
+  std::string export_name_;
   Callback<void> on_opened_;  // Null once the first handshake has ended.
   uint64_t size_bytes_ = 0;
   Result<> state_;
@@ -308,17 +368,18 @@ class GuestVolume final : public AttachedVolume {
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;
   std::unique_ptr<Timer> silence_timer_;
+  Lifetime lifetime_;
 };
 
 class NbdGuest final : public Client {
  public:
   NbdGuest(SimulatedHost& host, GuestOptions options) : host_(host), options_(std::move(options)) {}
 
-  void attach_volume(const std::string& name, bool /*is_forced*/,
+  void attach_volume(const std::string& name, bool is_forced,
                      Callback<std::shared_ptr<AttachedVolume>> callback) override {
     const auto entry = opening_volumes_.emplace(opening_volumes_.end());
     *entry = std::make_shared<GuestVolume>(
-        host_, options_, name,
+        host_, options_, name, is_forced,
         [this, entry, callback = std::move(callback)](const Result<>& result) {
           std::shared_ptr<AttachedVolume> volume = std::move(*entry);
           opening_volumes_.erase(entry);
@@ -350,7 +411,7 @@ class NbdGuest final : public Client {
 }  // namespace
 
 bool is_identity_refusal(const Error& error) {
-  return error.message.find("cannot be told from") != std::string::npos;
+  return error.message.find(kIdentityRefusalText) != std::string::npos;
 }
 
 std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options) {

@@ -145,7 +145,6 @@ void SimulatedClient::start_standby_phase(VolumeId volume, std::shared_ptr<Attac
   const auto finish = [=, this, first_number = observations_.histories[volume].get_request_count()](
                           Result<std::shared_ptr<AttachedVolume>> writer) {
     if (writer && !observations_.handover_volumes.contains(volume) &&
-        !std::get<GuestOptions>(options_).may_force &&
         observations_.histories[volume].has_write_before_takeover(sector, first_number)) {
       record_check(
           volume,

@@ -15,7 +15,7 @@ class DamageTest : public ScenarioTest {
     options.settings.set_scrub_bytes_per_second(0);
     options.io_timeout = 50s;
     options.gateway_count = gateway_count;
-    // A gateway refuses the reconnect of an untagged guest behind a forking proxy.
+    // An unidentified guest without a token survives only one break.
     options.has_guest_proxy = false;
     start_cluster(options);
     cluster->get_observations().expected_errors.insert(

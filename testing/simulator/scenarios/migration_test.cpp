@@ -1,6 +1,6 @@
 // Guests behind gateways: reconnects and handovers.
 
-#include "simulator/known_miss.h"
+#include "attachment/endpoint.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -15,7 +15,6 @@ class MigrationTest : public ScenarioTest {
   void SetUp() override {
     ClusterOptions options = make_options(900, /*server_count=*/6);
     options.gateway_count = 2;
-    options.is_gateway_forced = is_gateway_forced;
     options.io_timeout = 30min;
     start_cluster(options);
     get_client().detach_volume(volume);
@@ -24,21 +23,37 @@ class MigrationTest : public ScenarioTest {
 
   template <typename Value>
   Result<Value> wait_for(const std::function<void(Client::Callback<Value>)>& begin) {
-    const auto outcome = std::make_shared<std::optional<Result<Value>>>();
-    begin([outcome](Result<Value> result) { *outcome = std::move(result); });
-    EXPECT_TRUE(cluster->run_until([&] { return outcome->has_value(); }));
-    return outcome->value_or(make_error(ErrorCode::kTimeout, "no answer"));
+    return cluster->wait_for_result<Value>(begin);
   }
 
-  // A new guest. Its requests are outside the volume's history, so the tests check its data.
-  Result<Handle> open_export(size_t gateway_index, GuestOptions options = {}) {
+  std::string get_name() { return cluster->get_volume(volume).name; }
+
+  // A new guest, by default a direct process that opens the bare name. Its requests are outside the
+  // volume's history, so the tests check its data.
+  Result<Handle> open_export(size_t gateway_index, GuestOptions options = {},
+                             const std::string& export_name = "") {
     SimulatedHost& host = cluster->get_world().add_host(fmt::format("vm-{}", guests.size()));
     last_guest_host = &host;
-    options.gateway_addresses = {fmt::format("gateway-{}:{}", gateway_index, kNbdPort)};
+    options.gateway_hosts = {&cluster->get_gateways()[gateway_index].get_host()};
+    options.may_use_token = false;
     Client& guest = *guests.emplace_back(create_nbd_guest(host, std::move(options)));
     return wait_for<Handle>([&](auto callback) {
-      guest.attach_volume(cluster->get_volume(volume).name, false, std::move(callback));
+      guest.attach_volume(export_name.empty() ? get_name() : export_name, false,
+                          std::move(callback));
     });
+  }
+
+  Result<Handle> open_destination(size_t gateway_index) {
+    return open_export(gateway_index, {.is_incoming = true});
+  }
+
+  // A remote guest of gateway 0 with a new token.
+  Handle open_with_token(const std::string& name, const std::string& replaced_name = "") {
+    proto::AttachmentChange change = make_attach(name, replaced_name);
+    change.mutable_attach()->set_gateway("gateway-0");
+    const std::string token = send_change(change).attachment().token();
+    return open_export(0, {.is_local = false}, format_endpoint({get_name(), volume, token}))
+        .value();
   }
 
   Handle start_writer(size_t gateway_index) {
@@ -47,15 +62,37 @@ class MigrationTest : public ScenarioTest {
     return handle;
   }
 
-  Result<AttachmentStatus> send_command(const AttachmentCommand& command) {
-    return wait_for<AttachmentStatus>([&](auto callback) {
-      cluster->get_control_client().control_attachment(cluster->get_volume(volume).name, command,
-                                                       std::move(callback));
-    });
+  void disconnect_guest(const Handle& handle) {
+    static_cast<void>(wait_for<void>([&](auto callback) { handle->detach(std::move(callback)); }));
   }
 
-  void allow_handover(std::chrono::seconds timeout = 10min) {
-    EXPECT_TRUE(send_command({AttachmentCommand::Kind::kAllowHandover, timeout}));
+  proto::AttachmentResult send_change(const proto::AttachmentChange& change) {
+    return wait_for<proto::AttachmentResult>([&](auto callback) {
+             cluster->get_control_client().change_attachments(get_name(), change, callback);
+           })
+        .value();
+  }
+
+  int count_attachments() { return send_change(make_inspection()).table().attachments_size(); }
+
+  void allow_handover(uint32_t timeout_seconds = 0) {
+    proto::AttachmentChange change;
+    change.mutable_allow_handover()->set_timeout_seconds(timeout_seconds);
+    send_change(change);
+  }
+
+  void detach_gateway(size_t index) {
+    proto::AttachmentChange change;
+    change.mutable_detach_gateway()->set_gateway(cluster->get_gateways()[index].get_name());
+    send_change(change);
+  }
+
+  void create_volume_again() {
+    const std::string name = get_name();
+    cluster->get_observations().deleted_volumes.emplace(volume, name);
+    ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
+    ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
+    volume = cluster->get_state().volume_ids.at(name);
   }
 
   Result<> write_sector(const Handle& handle, char value) {
@@ -78,14 +115,6 @@ class MigrationTest : public ScenarioTest {
     EXPECT_EQ(result.error().code, ErrorCode::kFenced);
   }
 
-  // Cuts off a remote writer, and returns the result of a new guest's write through its gateway.
-  Result<> replace_silent_writer() {
-    const Handle silent_writer = open_export(0, {.is_local = false}).value();
-    EXPECT_TRUE(write_sector(silent_writer, 's'));
-    get_network().isolate_host(*last_guest_host);
-    return write_sector(open_export(0).value(), 'n');
-  }
-
   void restart_gateway(size_t index) {
     cluster->get_gateways()[index].lose_power();
     cluster->get_gateways()[index].start();
@@ -97,22 +126,23 @@ class MigrationTest : public ScenarioTest {
     EXPECT_TRUE(cluster->run_until([&] { return !is_member(primary); }));
   }
 
-  bool is_gateway_forced = true;
+  void kill_controllers() {
+    for (SimulatedController& controller : cluster->get_controllers()) controller.kill();
+  }
+
+  void start_controllers() {
+    for (SimulatedController& controller : cluster->get_controllers()) controller.start();
+  }
+
   std::vector<std::unique_ptr<Client>> guests;
   SimulatedHost* last_guest_host = nullptr;
 };
 
-class UnforcedGatewayTest : public MigrationTest {
- protected:
-  UnforcedGatewayTest() { is_gateway_forced = false; }
-};
-
-TEST_F(UnforcedGatewayTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
+TEST_F(MigrationTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
   // The cluster's own guests sometimes leave a reply unread.
-  SimulatedClient& guest = cluster->get_clients().emplace_back(
-      cluster->get_world(), "local-guest",
-      GuestOptions{.gateway_addresses = {fmt::format("gateway-0:{}", kNbdPort)}},
-      cluster->get_observations());
+  SimulatedClient& guest = cluster->get_clients().emplace_back(cluster->get_world(), "local-guest",
+                                                               cluster->make_guest_options(),
+                                                               cluster->get_observations());
   guest.start();
   bool is_write_sent = false;
   bool is_reply_sent = false;
@@ -122,8 +152,8 @@ TEST_F(UnforcedGatewayTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
     is_reply_sent |= is_write_sent && frame.type == ClientReply::kType;
   });
   std::optional<Result<>> result;
-  guest.attach_volume(volume, cluster->get_volume(volume).name,
-                      /*is_forced=*/false, [&](const Result<>& outcome) { result = outcome; });
+  guest.attach_volume(volume, get_name(), /*is_forced=*/false,
+                      [&](const Result<>& outcome) { result = outcome; });
   ASSERT_TRUE(cluster->run_until([&] { return is_reply_sent; }));
   for (const auto& gateway : cluster->get_gateways()) gateway.get_host().pause();
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
@@ -133,70 +163,41 @@ TEST_F(UnforcedGatewayTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
 }
 
 // Repeated refusals would make a gateway ask for a failover.
-TEST_F(UnforcedGatewayTest, ConcurrentRecordsOfReadersCauseNoRefusal) {
-  const Handle holder = start_writer(0);
+TEST_F(MigrationTest, ConcurrentReleasesCauseNoRefusal) {
   std::vector<Handle> readers(8);
   for (size_t index = 0; index < readers.size(); ++index) {
     readers[index] = open_export(index % 2, {.is_reader = true}).value();
   }
-  size_t record_count = 0;
+  EXPECT_EQ(count_attachments(), readers.size());
   size_t refusal_count = 0;
   cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
-    const auto request = frame.decode_header<ClientRequest>();
     const auto reply = frame.decode_header<ClientReply>();
-    if (request && request->operation == Operation::kRecordClient) ++record_count;
     if (reply && reply->status == ReplyStatus::kUnavailable) ++refusal_count;
   });
   for (const Handle& reader : readers) reader->detach([](const Result<>&) {});
   cluster->run_for(2s);
-  EXPECT_GE(record_count, readers.size());
+  EXPECT_EQ(count_attachments(), 0);
   EXPECT_EQ(refusal_count, 0U);
 }
 
-TEST_F(UnforcedGatewayTest, FirstWriteWaitsForAHolderThatReturnsOnlyToDetach) {
-  const Handle holder = start_writer(0);
+TEST_F(MigrationTest, WriterOfASilentGatewayKeepsTheVolumeUntilItIsDetached) {
+  const Handle first = start_writer(0);
   SimulatedHost& host = cluster->get_gateways()[0].get_host();
   host.pause();
-  cluster->run_for(5s);
-  const Handle successor = open_export(1).value();
+  cluster->run_for(1min);
+  EXPECT_FALSE(open_export(1));
   host.resume();
-  cluster->run_for(2s);
-  cluster->get_world().schedule(500ms, [&] { holder->detach([](const Result<>&) {}); });
-  EXPECT_TRUE(write_sector(successor, 'd'));
-}
-
-TEST_F(UnforcedGatewayTest, HolderThatReturnsBeforeAFirstWriteKeepsTheVolume) {
-  const Handle holder = start_writer(0);
-  SimulatedHost& host = cluster->get_gateways()[0].get_host();
+  EXPECT_TRUE(write_sector(first, 'a'));
   host.pause();
-  cluster->run_for(5s);
-  const Handle competitor = open_export(1).value();
+  detach_gateway(0);
+  disconnect_guest(start_writer(1));
+  fail_primary();
   host.resume();
-  cluster->run_for(2s);
-  expect_fenced(competitor);
-  EXPECT_TRUE(write_sector(holder, 't'));
+  expect_fenced(first);
 }
 
-TEST_F(UnforcedGatewayTest, HolderThatReconnectsAtTheEndOfAFirstWritesWaitKeepsTheVolume) {
-  const Handle holder = start_writer(0);
-  SimulatedHost& host = cluster->get_gateways()[0].get_host();
-  host.pause();
-  cluster->run_for(5s);
-  const Handle competitor = open_export(1).value();
-  host.resume();
-  cluster->run_for(2s);
-  cluster->get_world().schedule(kClientPresenceTimeout - 100ms, [&] {
-    host.pause();
-    get_network().reset_connections(host, &old_primary->get_host());
-  });
-  cluster->get_world().schedule(kClientPresenceTimeout + 500ms, [&] { host.resume(); });
-  expect_fenced(competitor);
-  EXPECT_TRUE(write_sector(holder, 't'));
-}
-
-// Seed 96000669, with restores, had this wait after a failover of 3.2 s.
-TEST_F(UnforcedGatewayTest, AnonymousGuestOfAKilledGatewayResumesAfterASlowFailover) {
-  const Handle guest = open_export(0, {.is_local = false, .may_use_tag = false}).value();
+TEST_F(MigrationTest, UnidentifiedGuestOfAKilledGatewayResumesWithinTheBoundOfASlowFailover) {
+  const Handle guest = open_export(0, {.is_local = false}).value();
   ASSERT_TRUE(write_sector(guest, 's'));
   cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
   cluster->run_for(3s);
@@ -208,48 +209,19 @@ TEST_F(UnforcedGatewayTest, AnonymousGuestOfAKilledGatewayResumesAfterASlowFailo
   cluster->find_leader()->lose_power();
   const Duration fault_time = cluster->get_world().get_time();
   EXPECT_TRUE(write_sector(guest, 'a'));
-  check_known_miss((cluster->get_world().get_time() - fault_time) / 1ms,
-                   StallChecker::kStallBound / 1ms, /*max_ratio=*/2,
-                   "the wait for the killed gateway starts only after the failover");
+  EXPECT_LE(cluster->get_world().get_time() - fault_time, StallChecker::kStallBound);
 }
 
-// The primary delays the new guest's claim while the gateway's previous process may be alive.
-TEST_F(UnforcedGatewayTest, WriterResumesWhileTheClaimOfANewGuestWaits) {
+TEST_F(MigrationTest, WriterResumesAtOnceBesideANewGuest) {
   const Handle writer = start_writer(0);
   restart_gateway(0);
   get_network().reset_connections(cluster->get_gateways()[0].get_host());
-  SimulatedWorld& world = cluster->get_world();
-  const auto write_duration = std::make_shared<Duration>(Duration::max());
-  world.schedule(300ms, [&] {
-    writer->write(kSector * kSectorBytes, generate_sectors(WriteId{'a'}, kSector, 1),
-                  [&world, write_duration, start_time = world.get_time()](const Result<>& result) {
-                    if (result) *write_duration = world.get_time() - start_time;
-                  });
-  });
   const Result<Handle> new_guest = open_export(0);
-  cluster->run_for(1s);
-  EXPECT_LT(*write_duration, 500ms);
   ASSERT_FALSE(new_guest);
   EXPECT_EQ(new_guest.error().message, "read-only");
-}
-
-TEST_F(UnforcedGatewayTest, NewEpochDoesNotRestartTheWaitForAnAbsentWriter) {
-  const Handle guest = open_export(0).value();
-  allow_handover(1s);
-  cluster->run_for(2s);
-  fail_primary();
-  get_network().heal_partitions();
-  ASSERT_TRUE(wait_until_synchronized());
   const Duration start_time = cluster->get_world().get_time();
-  const Epoch epoch = get_epoch();
-  EXPECT_TRUE(wait_for<void>([&](auto callback) {
-    guest->write(kSector * kSectorBytes, generate_sectors(WriteId{'a'}, kSector, 1), callback);
-    cluster->run_for(2500ms);
-    get_primary().shut_down();
-  }));
-  EXPECT_GT(get_epoch(), epoch);
-  EXPECT_GT(cluster->get_world().get_time() - start_time, kClientPresenceTimeout);
-  EXPECT_LT(cluster->get_world().get_time() - start_time, kClientPresenceTimeout + 1s);
+  EXPECT_TRUE(write_sector(writer, 'a'));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 500ms);
 }
 
 TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
@@ -262,23 +234,45 @@ TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
   EXPECT_EQ(read_sector(guest), 'a');
 }
 
+TEST_F(MigrationTest, ProcessAndTokenReconnectToARestartedGatewayWithoutTheControlPlane) {
+  for (const bool has_token : {false, true}) {
+    const Handle guest = has_token ? open_with_token("vm") : open_export(0).value();
+    fail_primary();
+    EXPECT_TRUE(write_sector(guest, 'a'));
+    cluster->run_for(1s);
+    kill_controllers();
+    restart_gateway(0);
+    EXPECT_TRUE(write_sector(guest, 'b'));
+    start_controllers();
+    get_network().heal_partitions();
+    ASSERT_TRUE(wait_until_synchronized());
+    detach_gateway(0);
+  }
+}
+
+TEST_F(MigrationTest, NewTokenReplacesASilentWriter) {
+  const Handle silent_writer = open_with_token("old");
+  EXPECT_TRUE(write_sector(silent_writer, 's'));
+  get_network().isolate_host(*last_guest_host);
+  const Handle writer = open_with_token("new", "old");
+  EXPECT_TRUE(write_sector(writer, 'n'));
+  get_network().heal_partitions();
+  expect_fenced(silent_writer);
+  EXPECT_EQ(read_sector(writer), 'n');
+}
+
 TEST_F(MigrationTest, GuestOfADeletedVolumeDoesNotReachTheNextOfThatName) {
   const Handle old_guest = open_export(0).value();
-  const std::string name = cluster->get_volume(volume).name;
-  cluster->get_observations().deleted_volumes.emplace(volume, name);
-  ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
-  ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
-  volume = cluster->get_state().volume_ids.at(name);
-  ASSERT_TRUE(cluster->write_blocks(volume, kSector / kSectorsPerBlock));
+  create_volume_again();
   restart_gateway(0);
   expect_fenced(old_guest);
+  EXPECT_TRUE(cluster->write_blocks(volume, kSector / kSectorsPerBlock));
   EXPECT_TRUE(cluster->read_written_blocks(volume));
 }
 
 TEST_F(MigrationTest, GuestThatClosedBeforeARefusalWasSentStaysFenced) {
-  const Handle stale_guest = open_export(0, {.is_local = false, .may_use_tag = false}).value();
-  const Handle writer = start_writer(0);
-  static_cast<void>(wait_for<void>([&](auto callback) { writer->detach(std::move(callback)); }));
+  const Handle stale_guest = open_export(0, {.is_local = false}).value();
+  disconnect_guest(start_writer(0));
   // The guest times out meanwhile, so the gateway reads its write and its close together.
   SimulatedHost& host = cluster->get_gateways()[0].get_host();
   cluster->record_fault("pause", host.get_name());
@@ -292,31 +286,21 @@ TEST_F(MigrationTest, NewGuestOfAGatewayThatMissedADeletionDoesNotOpenTheDeleted
   isolate_from_controllers(cluster->get_gateways()[0]);
   isolate_from_controllers(cluster->get_pair(volume).primary);
   isolate_from_controllers(cluster->get_pair(volume).buddy);
-  const std::string name = cluster->get_volume(volume).name;
-  cluster->get_observations().deleted_volumes.emplace(volume, name);
-  ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
-  ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
-  volume = cluster->get_state().volume_ids.at(name);
+  create_volume_again();
   EXPECT_FALSE(open_export(0));
-}
-
-TEST_F(MigrationTest, SecondGuestOfAGatewayCannotWrite) {
-  const Handle first = start_writer(0);
-  EXPECT_FALSE(open_export(0));
-  EXPECT_TRUE(write_sector(first, 'a'));
 }
 
 TEST_F(MigrationTest, FirstWriteTakesOverWithoutTheControlPlaneOrANewEpoch) {
   const Handle source = start_writer(1);
   allow_handover();
-  const Handle destination = open_export(0).value();
+  const Handle destination = open_destination(0).value();
   EXPECT_TRUE(write_sector(source, 'a'));
   EXPECT_EQ(read_sector(destination), 'a');
-  for (SimulatedController& controller : cluster->get_controllers()) controller.kill();
+  kill_controllers();
   const Epoch epoch = get_epoch();
   EXPECT_TRUE(write_sector(destination, 'b'));
   EXPECT_EQ(get_epoch(), epoch);
-  for (SimulatedController& controller : cluster->get_controllers()) controller.start();
+  start_controllers();
   expect_fenced(source);
   restart_gateway(0);
   EXPECT_EQ(read_sector(destination), 'b');
@@ -326,7 +310,7 @@ TEST_F(MigrationTest, EachStepSurvivesAFailoverAndGatewayRestarts) {
   const Handle source = start_writer(0);
   allow_handover();
   fail_primary();
-  const Handle destination = open_export(1).value();
+  const Handle destination = open_destination(1).value();
   get_network().heal_partitions();
   ASSERT_TRUE(wait_until_synchronized());
   restart_gateway(0);
@@ -338,114 +322,49 @@ TEST_F(MigrationTest, EachStepSurvivesAFailoverAndGatewayRestarts) {
   expect_fenced(source);
 }
 
-TEST_F(MigrationTest, FailedMigrationLeavesTheSourceRunningAndThePermitInForce) {
+TEST_F(MigrationTest, FailedMigrationLeavesTheSourceRunningAndUsesUpThePermit) {
   const Handle source = start_writer(0);
   allow_handover();
-  const Handle destination = open_export(1).value();
+  Handle destination = open_destination(1).value();
+  EXPECT_FALSE(open_destination(0));
   EXPECT_EQ(read_sector(destination), 's');
-  static_cast<void>(
-      wait_for<void>([&](auto callback) { destination->detach(std::move(callback)); }));
+  destination.reset();
   cluster->run_for(1s);
   EXPECT_TRUE(write_sector(source, 'a'));
-  EXPECT_TRUE(send_command({})->standbys.empty());
-  EXPECT_TRUE(write_sector(open_export(1).value(), 'b'));
-}
-
-TEST_F(MigrationTest, PermitLetsOneOfTwoDestinationsWrite) {
-  const Handle source = start_writer(1);
+  EXPECT_EQ(count_attachments(), 1);
+  EXPECT_FALSE(open_destination(1));
   allow_handover();
-  const Handle first = open_export(1).value();
-  const Handle second = open_export(0).value();
-  EXPECT_TRUE(write_sector(second, 'a'));
-  expect_fenced(first);
-  EXPECT_EQ(read_sector(first), 'a');
-  EXPECT_FALSE(open_export(1));
+  EXPECT_TRUE(write_sector(open_destination(1).value(), 'b'));
 }
 
-TEST_F(MigrationTest, GuestThatHasNotWrittenKeepsItsClaimThroughLogEntriesAndAFailover) {
+TEST_F(MigrationTest, GuestThatHasNotWrittenMayWriteAfterAFailoverAndARestart) {
   const Handle guest = open_export(1).value();
-  allow_handover(1s);
-  cluster->run_for(2s);
   fail_primary();
   restart_gateway(1);
   cluster->run_for(5s);
-  EXPECT_EQ(send_command({})->standbys.size(), 1);
+  EXPECT_EQ(count_attachments(), 1);
   EXPECT_TRUE(write_sector(guest, 'a'));
-}
-
-TEST_F(MigrationTest, WriteOfAHolderThatWasSilentAtTheOpenVoidsTheClaim) {
-  Handle first = start_writer(0);
-  cluster->get_gateways()[0].get_host().pause();
-  cluster->run_for(10s);
-  const Handle second = open_export(1).value();
-  cluster->get_gateways()[0].get_host().resume();
-  EXPECT_TRUE(write_sector(first, 'a'));
-  first.reset();
-  cluster->run_for(1s);
-  expect_fenced(second);
-}
-
-TEST_F(UnforcedGatewayTest, GatewayReplacesItsOwnSilentWriter) {
-  EXPECT_TRUE(replace_silent_writer());
-}
-
-TEST_F(MigrationTest, GatewayReplacesItsOwnSilentWriter) {
-  EXPECT_TRUE(replace_silent_writer());
-}
-
-TEST_F(MigrationTest, NewPrimaryFindsOutWhetherADeadHolderHasWrittenSinceAClaim) {
-  const Handle first = start_writer(0);
-  cluster->get_gateways()[0].get_host().pause();
-  cluster->run_for(10s);
-  const Handle second = open_export(1).value();
-  cluster->get_gateways()[0].get_host().resume();
-  EXPECT_TRUE(write_sector(first, 'a'));
-  cluster->get_gateways()[0].lose_power();
-  cluster->run_for(10s);
-  const Handle third = open_export(1).value();
-  allow_handover(1s);
-  cluster->run_for(2s);
-  fail_primary();
-  expect_fenced(second);
-  EXPECT_TRUE(write_sector(third, 'b'));
-}
-
-TEST_F(MigrationTest, GuestThatHasNotWrittenCountsAgainWhenItsGatewayResumes) {
-  const Handle guest = open_export(0).value();
-  cluster->get_gateways()[0].get_host().pause();
-  cluster->run_for(10s);
-  EXPECT_EQ(read_sector(open_export(1).value()), 0);
-  cluster->get_gateways()[0].get_host().resume();
-  cluster->run_for(10s);
-  EXPECT_FALSE(send_command({})->readers.empty());
-}
-
-TEST_F(MigrationTest, NewPrimaryReportsThatItMayNotKnowEveryClient) {
-  fail_primary();
-  EXPECT_TRUE(send_command({})->may_omit_clients);
-  cluster->run_for(5s);
-  EXPECT_FALSE(send_command({})->may_omit_clients);
 }
 
 TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
   const Handle source = start_writer(0);
-  allow_handover(5s);
+  allow_handover(/*timeout_seconds=*/5);
   cluster->run_for(6s);
   fail_primary();
-  EXPECT_FALSE(open_export(1));
+  EXPECT_FALSE(open_destination(1));
   EXPECT_TRUE(write_sector(source, 'a'));
 }
 
-TEST_F(MigrationTest, DestinationThatHasNotWrittenCountsAsAttachedAndMigratesAgain) {
+TEST_F(MigrationTest, DestinationThatHasNotWrittenIsProtectedAndMigratesAgain) {
   const Handle source = start_writer(0);
   allow_handover();
-  const Handle first = open_export(1).value();
-  static_cast<void>(wait_for<void>([&](auto callback) { source->detach(std::move(callback)); }));
+  const Handle first = open_destination(1).value();
+  disconnect_guest(source);
   fail_primary();
   cluster->run_for(10s);
-  EXPECT_EQ(send_command({})->standbys.size(), 1);
+  EXPECT_FALSE(open_export(0));
   allow_handover();
-  const Handle second = open_export(0).value();
+  const Handle second = open_destination(0).value();
   EXPECT_TRUE(write_sector(first, 'a'));
   EXPECT_EQ(read_sector(second), 'a');
   EXPECT_TRUE(write_sector(second, 'b'));

@@ -27,11 +27,9 @@ void LineageClient::create_program() {
   options.io_timeout = 30min;
   for (auto& client : native_clients_) client = create_client(host_, options);
   snapshot_client_ = create_snapshot_client(host_, options);
-  GuestOptions guest{.is_local = world_.get_random().generate_bool(0.5)};
-  for (const SimulatedGateway& gateway : cluster_.get_gateways()) {
-    guest.gateway_addresses.push_back(fmt::format("{}:{}", gateway.get_name(), kNbdPort));
-  }
-  if (!guest.gateway_addresses.empty()) guest_ = create_nbd_guest(host_, std::move(guest));
+  GuestOptions guest = cluster_.make_guest_options();
+  guest.is_local = world_.get_random().generate_bool(0.5);
+  if (!guest.gateway_hosts.empty()) guest_ = create_nbd_guest(host_, std::move(guest));
 }
 
 void LineageClient::count_event(std::string_view name) const {

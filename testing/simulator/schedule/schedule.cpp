@@ -60,7 +60,7 @@ ClusterOptions generate_options(uint64_t seed) {
       .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
       .settings = generate_settings(random),
       .gateway_count = select_value(random, {0U, 0U, 2U}),
-      .is_gateway_forced = random.generate_bool(0.5)};
+      .may_guests_force = random.generate_bool(0.5)};
   // With three zones, each zone is one host. Otherwise the zones are no guide to the hosts.
   if (options.server_count > 4 && random.generate_bool(0.5)) options.host_count = 3;
   return options;
