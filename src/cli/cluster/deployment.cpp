@@ -128,7 +128,7 @@ Result<> remove_generated_configs(const fs::path& directory) {
   return {};
 }
 
-// Keeps everything else, such as the stores and session files of daemons that run in place.
+// Keeps everything else, such as the stores and markers of daemons that run in place.
 Result<> remove_generated_files(const fs::path& host_directory) {
   const Result<bool> is_generated = is_generated_config(host_directory / "cluster.toml");
   RETURN_IF_ERROR(is_generated);
