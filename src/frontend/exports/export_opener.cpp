@@ -269,8 +269,8 @@ class ExportOpener::Opening {
   }
 
   void handle_open_result(const Result<proto::AttachmentResult>& result) {
-    const bool is_taken =
-        result ? !result->has_attachment() : result.error().code == ErrorCode::kAttachedElsewhere;
+    // The table may have been outdated by a release in flight, or by a rollback.
+    const bool is_taken = result ? !result->has_attachment() : is_access_denied(result.error());
     if (is_taken && !std::exchange(is_second_attempt_, true)) {
       context_.groups.finish_group(std::exchange(group_, nullptr));
       return schedule_step(&Opening::inspect_table, kSecondAttemptDelay);

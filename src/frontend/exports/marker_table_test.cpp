@@ -33,6 +33,16 @@ TEST_F(MarkerTest, ProcessIsRefusedOnceItsNameMeansOtherData) {
   }
 }
 
+TEST_F(MarkerTest, RollbackDuringAHandshakeRefusesOnlyAnEarlierClient) {
+  close_client(open_as(1));
+  for (const uint32_t pid : {1, 2}) {
+    cluster.before_change = [this, count = get_table().rollback_count()](const Change& change) {
+      if (change.has_open_name() && get_table().rollback_count() == count) roll_back_volume();
+    };
+    EXPECT_EQ(try_open_as(pid) == "writable", pid == 2);
+  }
+}
+
 TEST_F(MarkerTest, UnidentifiedPeerMayBeAnyClient) {
   close_client(open_as(1));
   cluster.delete_volume("disk");
