@@ -42,6 +42,9 @@ A marker belongs to the whole export name, because a client reconnects with the 
 The first version waited only for connections whose peer had closed. A client that has sent `DISC` and awaits its last replies then made the next
 one read-only, which a test with 1 s of outstanding reads showed. Both now delay a new connection by up to 3 s.
 
+After `DISC`, the gateway closes once the release is committed, so that a script's next command finds the volume free. Without a bound, `nbdcopy` hung
+on an unavailable volume, because libnbd waits for the close. The gateway now closes after 3 s, and continues to repeat the release.
+
 Submitted requests need no wait: the client orders them within a generation, and the primary rejects them after a new one. Waiting would block
 a reconnect behind a write that awaits disk space.
 

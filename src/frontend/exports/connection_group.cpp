@@ -4,8 +4,14 @@
 #include "common/seeded_bug.h"
 
 namespace buddy {
+namespace {
 
 using State = ConnectionGroup::State;
+
+// A client may wait for the close, and must not hang while the volume is unavailable.
+constexpr Duration kMaxReleaseWait = 3s;
+
+}  // namespace
 
 ConnectionGroupTable::ConnectionGroupTable(Runtime& runtime, MarkerTable& markers,
                                            std::function<void()> on_group_ended)
@@ -84,7 +90,12 @@ void ExportHandle::disconnect(const std::function<void()>& on_released) {
     return on_released();
   }
   if (is_bug_seeded("last_disconnect_releases_attachment")) group_->is_broken = false;
-  group_->on_ended = lifetime_.guard(on_released);
+  release_timer_ = runtime_.create_timer([this] { std::exchange(group_->on_ended, nullptr)(); });
+  release_timer_->start(kMaxReleaseWait);
+  group_->on_ended = lifetime_.guard([this, on_released] {
+    release_timer_->stop();
+    on_released();
+  });
   groups_.finish_group(group_);
 }
 

@@ -81,7 +81,7 @@ class ExportHandle {
 
   // The client has sent a disconnect command and its requests have finished, or it has never
   // learned of this open. Runs `on_released`, possibly inside this call, once another client may
-  // take over, unless the handle has been destroyed.
+  // take over or 3 s have passed, unless the handle has been destroyed. The release continues.
   void disconnect(const std::function<void()>& on_released = [] {});
   // The connection has closed. Does nothing after disconnect.
   void handle_close();
@@ -96,6 +96,7 @@ class ExportHandle {
   ConnectionGroupTable& groups_;
   const std::shared_ptr<ConnectionGroup> group_;
   PeerConnection& connection_;
+  std::unique_ptr<Timer> release_timer_;
   Lifetime lifetime_;
 };
 

@@ -14,12 +14,23 @@ TEST_F(AttachmentEndTest, CloseAfterADisconnectCommandFollowsTheRelease) {
     NbdTestClient& client = start_writer(pid);
     cluster.change_errors[Change::kRelease] = {ErrorCode::kTimeout, "no reply"};
     client.send_command(nbd::kDisconnect);
-    EXPECT_FALSE(client.wait_until_closed(10s));
+    EXPECT_FALSE(client.wait_until_closed(1s));
     start_writer(2, "other");
     cluster.change_errors.clear();
     EXPECT_TRUE(client.wait_until_closed(2s));
     EXPECT_EQ(list_roles(), "");
   }
+}
+
+TEST_F(AttachmentEndTest, ReleaseOfAnUnavailableVolumeOutlastsItsConnection) {
+  NbdTestClient& client = start_writer(kRemote);
+  cluster.change_errors[Change::kRelease] = {ErrorCode::kTimeout, "no reply"};
+  client.send_command(nbd::kDisconnect);
+  EXPECT_TRUE(client.wait_until_closed(4s));
+  world.run_for(1min);
+  cluster.change_errors.clear();
+  world.run_for(2s);
+  EXPECT_EQ(list_roles(), "");
 }
 
 TEST_F(AttachmentEndTest, CloseWithoutADisconnectCommandKeepsTheAttachment) {
