@@ -28,13 +28,13 @@ def test_wait_fails_directly_after_a_server_is_paused(create_cluster):
             assert result.returncode != 0
 
 
-@known_bug("only an attached writer reports that it reaches neither member")
-@pytest.mark.parametrize("operation", ["read", "first_attach"])
+@pytest.mark.parametrize("export_name, operation", [
+    ("disk", "read"), ("disk", "first_write"), ("disk+ro", "read")])
 @in_private_namespaces
-def test_unattached_client_that_reaches_neither_member_is_reported(create_cluster, operation):
+def test_client_that_reaches_neither_member_is_reported(create_cluster, export_name, operation):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
     cluster.create_volume("disk")
-    export = TimedExport(cluster, "disk")
+    export = TimedExport(cluster, export_name)
     assert export.read_data(0, len(SECTOR)) == bytes(len(SECTOR))
     cluster.wait_until_healthy()
     export.timeout_seconds = STALL_BOUND_SECONDS
@@ -45,8 +45,7 @@ def test_unattached_client_that_reaches_neither_member_is_reported(create_cluste
             assert export.write_data(0, SECTOR) == "timeout"
         # The wait outlasts a failover that the machine's load may cause.
         result = cluster.run("status", "--wait", "15s", "--volumes-only", check=False)
-    with check_known_bug():
-        assert result.returncode != 0
+    assert result.returncode != 0
 
 
 @known_bug("a volume is unavailable at once if the leader loses both members",
