@@ -70,7 +70,7 @@ def test_settings_survive_the_loss_of_the_leader(cluster):
 
 def test_unusable_cluster_gets_a_clear_error(cluster, create_cluster):
     gateway_config = cluster.directory / "config/gateway/gateway-1.toml"
-    assert "client key" in cluster.run_failing("status", "--config", gateway_config)
+    assert "has the role gateway" in cluster.run_failing("status", "--config", gateway_config)
 
     stopped = create_cluster("--no-start")
     controller = stopped.get_processes()["controller-1"]

@@ -164,7 +164,8 @@ def test_top_finds_the_busy_volume(cluster):
 def test_wrong_client_key_is_named_at_once(cluster, create_cluster):
     cluster.create_volume("disk")
     other = create_cluster("--no-start")
-    shutil.copy(other.directory / "config/client.key", cluster.directory / "config")
+    shutil.copy(other.directory / "config/client.key",
+                cluster.directory / "config/gateway/gateway-1.key")
     cluster.kill("gateway-1")
     cluster.start("gateway-1")
     with pytest.raises(nbd.Error):

@@ -156,8 +156,9 @@ class Client {
   void allow_handover(const std::string& name,
                       std::chrono::seconds timeout = std::chrono::minutes(10));
 
-  // These need the cluster key. After kTimeout, the change may still take effect.
-  // io_timeout limits the wait for a rollback that has begun only while no controller is reachable.
+  // These need an orchestrator's or administrator's key. After kTimeout, the change may still take
+  // effect. io_timeout limits the wait for a rollback that has begun only while no controller is
+  // reachable.
 
   // Returns when the volume can be attached. `size_bytes` is a multiple of 512.
   void create_volume(const std::string& name, uint64_t size_bytes);

@@ -74,6 +74,7 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
   AdminClient& self = *client;
   self.client_options_ = {.controller_addresses = config->controller_addresses,
                           .credential = config->credential};
+  self.key_path_ = std::filesystem::absolute(config->key_path).lexically_normal();
   self.leader_timeout_ = leader_timeout;
   self.loop_ = std::move(*loop);
   self.wake_timer_ = self.loop_->create_timer([&self] { self.loop_->stop(); });

@@ -44,6 +44,9 @@ class AdminClient {
   // Without `is_forced`, fails unless the volume is known not to be attached.
   Result<> delete_volume(const std::string& name, bool is_forced);
 
+  // Absolute.
+  const std::filesystem::path& get_key_path() const { return key_path_; }
+
   // Keeps the connections alive for `duration`.
   void pause(Duration duration);
   // Increases when the leader or the connection to it changes.
@@ -71,6 +74,7 @@ class AdminClient {
   void handle_frame(const Frame& frame);
 
   ClientOptions client_options_;
+  std::filesystem::path key_path_;
   Duration leader_timeout_{};
   std::optional<MonotonicTime> deadline_;
   std::unique_ptr<EventLoop> loop_;

@@ -113,6 +113,9 @@ class RestoreCommand : public TransferCommand {
     print_result("Restored");
     if (!is_json())
       fmt::print("When every server is up or removed, run `buddy control confirm`.\n");
+    fmt::print(stderr,
+               "warning: the restore has undone the revocations of keys since the backup, except "
+               "for those that a running server still knows: check `buddy key list`\n");
     return {};
   }
 

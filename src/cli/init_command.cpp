@@ -13,12 +13,14 @@ class InitCommand : public Command {
     options
         .add_path("--output", output_directory_, "Directory to write to; its credentials are kept")
         .set_required();
+    options.add_flag("--self-attach", may_self_attach_,
+                     "The keys of new gateways open every volume by its name");
   }
 
   Result<> run(const GlobalOptions& global) override {
     auto topology = load_topology(topology_path_);
     RETURN_IF_ERROR(topology);
-    RETURN_IF_ERROR(write_deployment(*topology, output_directory_));
+    RETURN_IF_ERROR(write_deployment(*topology, output_directory_, may_self_attach_));
 
     auto entries = nlohmann::ordered_json::array();
     std::vector<TableRow> rows = {{"NAME", "ROLE", "ZONE", "PORTS", "CONFIGURATION"}};
@@ -50,6 +52,7 @@ class InitCommand : public Command {
 
   std::string topology_path_;
   std::string output_directory_;
+  bool may_self_attach_ = false;
 };
 
 const CommandRegistration<InitCommand> kInit(

@@ -12,6 +12,9 @@ namespace buddy {
 
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
 
+// Records an administrative change with the name of its key. Its rate is not limited.
+inline constexpr std::string_view kAuditEvent = "admin_change";
+
 using LogSink = std::function<void(LogLevel, std::string_view event, std::string_view fields)>;
 
 // Routes this process's records of `minimum_level` and above to `sink`. Without a sink, records

@@ -24,17 +24,12 @@ ClientConfig read_client_config(ConfigTable& root, std::optional<Right> required
   table.require({"controllers", "key_file"});
   table.read_addresses("controllers", config.controller_addresses);
   table.read_name("zone", config.zone);
-  std::string key_path;
-  table.read_path("key_file", key_path);
+  table.read_path("key_file", config.key_path);
 
-  const auto key = load_key(key_path);
-  if (!key) {
-    table.reject("key_file", key.error().message);
-  } else if (required_right && !has_right(key->principal, *required_right)) {
-    table.reject("key_file",
-                 fmt::format("{} is a client key, but this command needs cluster.key", key_path));
+  if (auto credential = open_credential(config.key_path, required_right)) {
+    config.credential = std::move(*credential);
   } else {
-    config.credential = Credential(*key);
+    table.reject("key_file", credential.error().message);
   }
   return config;
 }
@@ -44,7 +39,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
 }
 
 Result<ClientConfig> load_admin_config(const std::filesystem::path& path) {
-  return load_cluster_table(path, Right::kAdminister);
+  return load_cluster_table(path, Right::kInspect);
 }
 
 Result<ClientOptions> load_client_options(const std::filesystem::path& path) {

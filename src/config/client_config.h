@@ -15,16 +15,17 @@ namespace buddy {
 // How to reach a cluster: the [cluster] table, which is optional only for etcd.
 struct ClientConfig {
   std::vector<std::string> controller_addresses;
+  std::string key_path;
   Credential credential;
   std::string zone;  // Where a client runs. Optional.
 };
 
-// Also loads the key file, which must grant `required_access`.
+// Also loads the key file, which must grant `required_right`.
 ClientConfig read_client_config(ConfigTable& root, std::optional<Right> required_right);
 
 // These read cluster.toml or a daemon's configuration file.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
-// Fails unless the key is the cluster key.
+// Fails for a key that may send no administrative request.
 Result<ClientConfig> load_admin_config(const std::filesystem::path& path);
 Result<ClientOptions> load_client_options(const std::filesystem::path& path);
 

@@ -1,6 +1,7 @@
 #include "control/connection_table.h"
 
 #include "common/log.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 namespace {
@@ -49,6 +50,34 @@ std::string ConnectionTable::get_version_refusal() const {
   return runtime_.get_time() - version_refusal_time_ < kRefusalLifetime ? version_refusal_ : "";
 }
 
+void ConnectionTable::enforce_keys(const KeyTable& keys) {
+  proto::KeyRecords records = keys.encode_revocations();
+  if (keys.has_revocations(signed_revocations_) && revocations_.has_revocations(records)) return;
+  revocations_ = {};
+  revocations_.merge(records);
+  sign_records(*get_own_key(), records);
+  signed_revocations_ = std::move(records);
+
+  std::vector<ConnectionId> revoked_ids;
+  for (const auto& [id, channel] : channels_) {
+    if (!channel->is_ready()) continue;
+    if (revocations_.is_revoked(channel->get_peer())) {
+      revoked_ids.push_back(id);
+      continue;
+    }
+    if (revocations_.is_retired(channel->get_authentication().cluster_key_id))
+      channel->reauthenticate_peer();
+    if (has_right(channel->get_peer(), Right::kActAsServer)) announce_revocations(*channel);
+  }
+  for (const ConnectionId id : revoked_ids) close(id, "its key has been revoked");
+}
+
+void ConnectionTable::visit_ready_channels(const std::function<void(Channel&)>& visit) {
+  for (const auto& [id, channel] : channels_) {
+    if (channel->is_ready()) visit(*channel);
+  }
+}
+
 void ConnectionTable::send_message(ConnectionId id, FrameType type,
                                    const google::protobuf::MessageLite& message) {
   const auto* entry = channels_.find(id);
@@ -72,7 +101,7 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
   const ConnectionId id = last_id_ = ConnectionId{to_integer(last_id_) + 1};
   channels_[id] = accept_channel(
       runtime_, std::move(stream), credential_, Service::kController,
-      {.on_ready = [this, id] { send_message(id, FrameType::kLeadership, leadership_); },
+      {.on_ready = [this, id] { announce_revocations(**channels_.find(id)); },
        .on_frame =
            [this, id](Frame& frame) {
              handlers_.on_frame(id, (*channels_.find(id))->get_peer(), frame);
@@ -83,12 +112,25 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
                version_refusal_ = error.message;
                version_refusal_time_ = runtime_.get_time();
              }
+             if (error.code == ErrorCode::kUnauthenticated)
+               log_event(LogLevel::kWarning, "connection_refused", "error=\"{}\"", error.message);
              close(id, error.message);
+           },
+       .admit_peer =
+           [this](const Authentication& peer) {
+             return revocations_.check_key(peer.principal, peer.cluster_key_id);
            }});
 }
 
 void ConnectionTable::announce_leadership(Channel& channel) {
   if (channel.is_ready()) channel.send_message(FrameType::kLeadership, leadership_);
+}
+
+void ConnectionTable::announce_revocations(Channel& channel) {
+  proto::Leadership leadership = leadership_;
+  if (has_right(channel.get_peer(), Right::kActAsServer))
+    *leadership.mutable_revocations() = signed_revocations_;
+  channel.send_message(FrameType::kLeadership, leadership);
 }
 
 // The position in the round follows the clock, so that late timers do not lengthen the round.

@@ -8,6 +8,7 @@
 #include "control/state/indexed_map.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
+#include "rpc/key_table.h"
 
 namespace buddy {
 
@@ -15,7 +16,7 @@ namespace buddy {
 enum class ConnectionId : uint64_t {};
 
 // A controller's accepted channels. It announces the leadership on each, and closes those whose
-// peer has stopped reading.
+// peer has stopped reading or whose key is revoked.
 class ConnectionTable {
  public:
   struct Handlers {
@@ -34,6 +35,12 @@ class ConnectionTable {
   // Why a peer was refused for its protocol version in the last seconds, or "".
   std::string get_version_refusal() const;
 
+  // Applies the revocations of `keys` to open and new channels, and sends them to the servers.
+  void enforce_keys(const KeyTable& keys);
+  std::shared_ptr<const Key> get_own_key() const { return credential_.get_key(); }
+  // `visit` must not close a channel.
+  void visit_ready_channels(const std::function<void(Channel&)>& visit);
+
   // Discards the message if the connection has closed.
   void send_message(ConnectionId id, FrameType type, const google::protobuf::MessageLite& message);
   void close(ConnectionId id, std::string_view reason);
@@ -46,6 +53,8 @@ class ConnectionTable {
  private:
   void accept_stream(std::unique_ptr<Stream> stream);
   void announce_leadership(Channel& channel);
+  // The announcement for a new channel, and after a change of the revocations.
+  void announce_revocations(Channel& channel);
   // Announces to the next channels in turn, so that each gets one announcement per interval.
   void repeat_announcement();
   void report_closed_connections();
@@ -54,6 +63,8 @@ class ConnectionTable {
   Credential credential_;
   Handlers handlers_;
   proto::Leadership leadership_;
+  KeyTable revocations_;
+  proto::KeyRecords signed_revocations_;
   std::string version_refusal_;
   MonotonicTime version_refusal_time_;
   ConnectionId last_id_{};

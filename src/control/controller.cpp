@@ -1,6 +1,7 @@
 #include "control/controller.h"
 
 #include "common/log.h"
+#include "control/admin/audit_log.h"
 #include "control/admin/backup_receiver.h"
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
@@ -81,6 +82,8 @@ class ControllerProcess final : public Controller {
   void handle_state_change(const StateChanges* changes) {
     monitor_.handle_state_change(changes);
     if (changes == nullptr) presence_.handle_replaced_state();
+    if (changes == nullptr || changes->are_keys_changed)
+      connections_.enforce_keys(get_state().keys);
     prefetch_addresses(changes);
     if (leader_) leader_->handle_state_changes(*changes);
   }
@@ -108,9 +111,16 @@ class ControllerProcess final : public Controller {
     proto::AdminRequest admin_request;
     proto::ProcessReport report;
     proto::Leadership leadership;
+    proto::KeyRecords revocations;
     if (frame.type == FrameType::kServerMessage && has_right(peer, Right::kActAsServer) &&
         frame.decode_message(server_message_)) {
-      if (server_message_.has_heartbeat()) {
+      if (server_message_.has_registration()) {
+        const Result<> result =
+            check_server_name(peer, server_message_.registration().description().name());
+        if (!result) return connections_.close(connection, result.error().message);
+      }
+      // The registrar reports a server that has started with another one's store.
+      if (server_message_.has_heartbeat() && may_speak_for(peer, server_message_.heartbeat())) {
         if (monitor_.needs_reconnect(connection, DiskId{server_message_.heartbeat().disk()}))
           return connections_.close(connection, "a later connection has superseded it");
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
@@ -133,14 +143,17 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kLeadership && has_right(peer, Right::kActAsController) &&
                frame.decode_message(leadership)) {
       log_.record_leader_heartbeat(leadership.term());
+    } else if (frame.type == FrameType::kRevocations && has_right(peer, Right::kActAsServer) &&
+               frame.decode_message(revocations)) {
+      if (leader_) leader_->handle_revocations(revocations);
     } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
       processes_.handle_report(connection, peer, std::move(*report.mutable_process()));
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
-      if (!has_right(peer, Right::kAdminister)) {
-        return send_admin_result(connections_, connection, admin_request.request_id(),
-                                 make_error(ErrorCode::kUnauthenticated,
-                                            "administrative commands need the cluster key"));
+      if (const Result<> result = check_right(peer, get_required_right(admin_request)); !result) {
+        log_event(LogLevel::kWarning, "request_denied", "error=\"{}\"", result.error().message);
+        return send_admin_result(connections_, connection, admin_request.request_id(), result);
       }
+      admin_request.set_key_name(peer.name);
       if (admin_request.has_vouch_for_log_members()) {
         return vouch_for_log_members(connection, admin_request);
       }
@@ -155,6 +168,11 @@ class ControllerProcess final : public Controller {
     }
   }
 
+  bool may_speak_for(const Principal& peer, const proto::Heartbeat& heartbeat) const {
+    const Disk* disk = get_state().disks.find(DiskId{heartbeat.disk()});
+    return disk == nullptr || check_server_name(peer, disk->server->name).has_value();
+  }
+
   void answer_standby_request(ConnectionId connection, const proto::RouteRequest& request) {
     if (!log_.is_rolled_back() && log_.describe_read_failure().empty()) {
       proto::RouteUpdate update = make_standby_update(runtime_, get_state(), request);
@@ -164,6 +182,7 @@ class ControllerProcess final : public Controller {
   }
 
   void vouch_for_log_members(ConnectionId connection, const proto::AdminRequest& request) {
+    if (!request.vouch_for_log_members().members().empty()) log_admin_change(request, {});
     for (const proto::WaitingLogMember& member : request.vouch_for_log_members().members()) {
       log_event(LogLevel::kWarning, "etcd_member_vouched", "name={} incarnation={:016x}",
                 member.name(), member.incarnation());

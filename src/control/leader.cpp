@@ -1,6 +1,7 @@
 #include "control/leader.h"
 
 #include "common/log.h"
+#include "control/admin/key_service.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
 
@@ -72,6 +73,10 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
 void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
   routes_.handle_request(connection, request);
   volume_statistics_.record_client_stalls(request, context_.runtime.get_time());
+}
+
+void Leader::handle_revocations(const proto::KeyRecords& records) {
+  recover_revocations(context_, records);
 }
 
 void Leader::handle_admin_request(ConnectionId connection, proto::AdminRequest request) {

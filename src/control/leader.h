@@ -23,6 +23,7 @@ class Leader {
 
   void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
   void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
+  void handle_revocations(const proto::KeyRecords& records);
   void handle_admin_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
   void handle_state_changes(const StateChanges& changes);

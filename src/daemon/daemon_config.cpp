@@ -235,6 +235,9 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     table.read_address("metrics_address", config.metrics_address);
     table.read_path("data_directory", config.data_directory);
     config.cluster = read_client_config(root, Right::kActAsServer);
+    const Principal principal = config.cluster.credential.get_key()->principal;
+    if (const Result<> result = check_server_name(principal, config.name); !result)
+      table.reject("name", result.error().message);
   };
   return load_config<ServerConfig>(path, "server", read_keys);
 }

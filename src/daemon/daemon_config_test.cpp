@@ -118,7 +118,7 @@ TEST_F(DaemonConfigTest, ErrorsNameFileLineAndKey) {
       {"\"s1\"", "\"../s1\"", "s1.toml:5: server.name: invalid name '../s1'"},
       {"[\"control:7000\"]", "[]", "s1.toml:2: cluster.controllers: expected a non-empty list"},
       {"cluster.key", "absent.key", "s1.toml:3: cluster.key_file: "},
-      {"cluster.key", "client.key", "is a client key"},
+      {"cluster.key", "client.key", "has the role shared-client"},
       {"[server]", "[gateway]", "s1.toml: no [server] table"}};
   for (const auto& [original, replacement, expected] : cases) {
     EXPECT_THAT(get_error_message(load_edited(original, replacement)), HasSubstr(expected));

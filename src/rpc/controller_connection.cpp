@@ -149,6 +149,8 @@ class LeaderFollower final : public ControllerConnection {
     link.retry_delay = kMinRetryDelay;
     link.error.reset();
     link.log_error = leadership.log_error();
+    if (leadership.has_revocations() && handlers->on_revocations)
+      handlers->on_revocations(leadership.revocations());
     if (update_session(link, leadership)) handlers->on_session_started();
   }
 

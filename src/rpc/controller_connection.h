@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "rpc/channel.h"
+#include "rpc/keys.pb.h"
 
 namespace buddy {
 
@@ -26,6 +27,8 @@ class ControllerConnection {
     std::function<void(Channel&)> on_connected;
     // Optional. Frames of any controller while there is no session, other than Leadership.
     std::function<void(Frame&)> on_standby_frame;
+    // Optional. From any controller. It must not destroy the connection.
+    std::function<void(const proto::KeyRecords&)> on_revocations;
   };
 
   virtual ~ControllerConnection() = default;

@@ -33,6 +33,8 @@ enum class FrameType : uint16_t {
   kForwardedView = 45,
   kBackgroundBlockRequest = 46,  // repair_messages.h.
   kForwardedViewReply = 52,
+  // The revocations, as the protobuf message KeyRecords. A server also sends it to the leader.
+  kRevocations = 110,
 
   // Fill source and fill target: fill_messages.h.
   kFillOpen = 64,

@@ -34,6 +34,10 @@ enum class ClusterKeyId : uint64_t {};
 // The cluster key of a key file of version 1.
 inline constexpr ClusterKeyId kVersion1ClusterKeyId{};
 
+constexpr ClusterKeyId make_cluster_key_id(uint64_t generation, uint32_t random_bits) {
+  return ClusterKeyId{generation << 32 | random_bits};
+}
+
 constexpr uint64_t get_generation(ClusterKeyId id) {
   return static_cast<uint64_t>(id) >> 32;
 }

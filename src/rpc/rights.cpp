@@ -1,10 +1,77 @@
 #include "rpc/rights.h"
 
+#include <algorithm>
+#include <vector>
+
+#include <fmt/ranges.h>
+
+#include "rpc/admin.pb.h"
+#include "rpc/validation.h"
+
 namespace buddy {
 
 bool has_right(const Principal& principal, Right right) {
-  return principal.role == KeyRole::kAdministrator ||
-         (principal.role == KeyRole::kServer && right == Right::kActAsServer);
+  switch (principal.role) {
+    case KeyRole::kAdministrator:
+      return true;
+    case KeyRole::kServer:  // A clone's server reads the parent's snapshot as a client.
+      return right == Right::kActAsServer || right == Right::kInspect ||
+             right == Right::kUseAnyVolume;
+    case KeyRole::kGateway:
+      return right == Right::kUseAnyVolume && principal.may_self_attach;
+    case KeyRole::kOrchestrator:
+      return right == Right::kManageVolumes || right == Right::kInspect;
+    case KeyRole::kReadOnly:
+      return right == Right::kInspect;
+    case KeyRole::kSharedClient:
+      return right == Right::kUseAnyVolume;
+  }
+  return false;
+}
+
+Result<> check_right(const Principal& principal, Right right) {
+  if (has_right(principal, right)) return {};
+  std::vector<std::string_view> roles;
+  for (const KeyRole role :
+       {KeyRole::kAdministrator, KeyRole::kServer, KeyRole::kOrchestrator, KeyRole::kReadOnly}) {
+    if (has_right({.role = role}, right)) roles.push_back(get_role_name(role));
+  }
+  return make_error(ErrorCode::kUnauthenticated,
+                    "key '{}' has the role {}, but this needs the role {}", principal.name,
+                    get_role_name(principal.role), fmt::join(roles, " or "));
+}
+
+Right get_required_right(const proto::AdminRequest& request) {
+  using Request = proto::AdminRequest;
+  switch (request.command_case()) {
+    case Request::kListVolumes:
+    case Request::kShowVolume:
+    case Request::kTopVolumes:
+    case Request::kGetStatus:
+    case Request::kListServers:
+    case Request::kGetBudget:
+    case Request::kListWaitingDisks:
+      return Right::kInspect;
+    case Request::kUpdateSettings:
+      return request.update_settings().ByteSizeLong() == 0 ? Right::kInspect : Right::kAdminister;
+    case Request::kCreateVolumes:
+    case Request::kResizeVolume:
+    case Request::kDeleteVolume:
+    case Request::kSetVolumeLimits:
+    case Request::kCreateSnapshot:
+    case Request::kDeleteSnapshot:
+    case Request::kRollBackVolume:
+      return Right::kManageVolumes;
+    default:
+      return Right::kAdminister;
+  }
+}
+
+Result<> check_server_name(const Principal& principal, const std::string& server_name) {
+  if (principal.role != KeyRole::kServer || principal.name == server_name) return {};
+  return make_error(ErrorCode::kUnauthenticated,
+                    "key '{}' belongs to the server of that name, not to server {}", principal.name,
+                    quote_text(server_name));
 }
 
 }  // namespace buddy

@@ -6,15 +6,33 @@
 
 namespace buddy {
 
+namespace proto {
+class AdminRequest;
+}
+
 enum class Right {
   // Send a leader's heartbeats, and report as a controller.
   kActAsController,
   // Register disks, replicate and re-copy.
   kActAsServer,
-  // Send any administrative request.
+  // Change servers, settings and keys, and back up or restore the control log.
   kAdminister,
+  // Create, change, attach and delete volumes and snapshots.
+  kManageVolumes,
+  // Read the status, and the descriptions of volumes and servers.
+  kInspect,
+  // Read and write every volume, without anyone else having attached it.
+  kUseAnyVolume,
 };
 
 bool has_right(const Principal& principal, Right right);
+// The error names the key, and the roles that have the right.
+Result<> check_right(const Principal& principal, Right right);
+
+// A request that this function does not list needs Right::kAdminister.
+Right get_required_right(const proto::AdminRequest& request);
+
+// A server's key speaks only for the server after which it is named.
+Result<> check_server_name(const Principal& principal, const std::string& server_name);
 
 }  // namespace buddy

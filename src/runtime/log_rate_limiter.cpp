@@ -3,6 +3,7 @@
 namespace buddy {
 
 void LogRateLimiter::write_record(LogLevel level, std::string_view event, std::string_view fields) {
+  if (event == kAuditEvent) return output_(level, event, fields);
   auto entry = events_.find(event);
   if (entry == events_.end()) entry = events_.emplace(event, EventState()).first;
   EventState& state = entry->second;

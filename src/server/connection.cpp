@@ -19,10 +19,14 @@ Connection::Connection(Runtime& runtime, const std::string& address, const Crede
                                make_channel_handlers())) {}
 
 Connection::Connection(Runtime& runtime, std::unique_ptr<Stream> stream,
-                       const Credential& credential, Handler& handler)
-    : handler_(&handler),
-      channel_(accept_channel(runtime, std::move(stream), credential, Service::kServer,
-                              make_channel_handlers())) {}
+                       const Credential& credential, KeyAdmission& admission, Handler& handler)
+    : handler_(&handler) {
+  Channel::Handlers handlers = make_channel_handlers();
+  handlers.admit_peer = std::bind_front(&KeyAdmission::admit_peer, &admission);
+  channel_ =
+      accept_channel(runtime, std::move(stream), credential, Service::kServer, std::move(handlers));
+  admission.add_connection(*this);
+}
 
 Channel::Handlers Connection::make_channel_handlers() {
   return {.on_ready = [this] { handler_->handle_ready(*this); },
@@ -30,11 +34,33 @@ Channel::Handlers Connection::make_channel_handlers() {
           .on_closed = [this](const Error& error) { handler_->handle_close(*this, error); }};
 }
 
+void KeyAdmission::enforce_revocations(const KeyTable& revocations) {
+  revocations_ = revocations;
+  // Closing one connection may destroy others, which then unlink themselves.
+  List unchecked;
+  unchecked.swap(connections_);
+  while (!unchecked.empty()) {
+    Connection& connection = unchecked.front();
+    unchecked.pop_front();
+    connections_.push_back(connection);
+    Channel& channel = connection.get_channel();
+    if (!channel.is_ready()) continue;
+    const Result<> result = admit_peer(channel.get_authentication());
+    if (result) continue;
+    if (revocations_.is_revoked(channel.get_peer())) {
+      log_event(LogLevel::kInfo, "revoked_connection_closed", "key={}", channel.get_peer().name);
+      connection.abort(result.error());
+    } else {
+      channel.reauthenticate_peer();
+    }
+  }
+}
+
 void Acceptor::accept(std::unique_ptr<Stream> stream) {
   if (connections_.size() == kMaxWaitingConnections) connections_.pop_front();
   Connection::Handler& handler = *this;
   connections_.push_back(
-      std::make_unique<Connection>(runtime_, std::move(stream), credential_, handler));
+      std::make_unique<Connection>(runtime_, std::move(stream), credential_, admission_, handler));
 }
 
 void Acceptor::close_silent_connections() {

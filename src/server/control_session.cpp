@@ -24,10 +24,10 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
       incarnation_(runtime.generate_random() | 1),
       batch_timer_(runtime, [this] { send_batch(); }),
       registration_timer_(runtime.create_timer([this] { send_registration(); })),
-      connection_(
-          connect_controllers(runtime, options.controller_addresses, options.credential,
-                              {.on_session_started = [this] { start_session(); },
-                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
+      connection_(connect_controllers(runtime, options.controller_addresses, options.credential,
+                                      {.on_session_started = [this] { start_session(); },
+                                       .on_frame = [this](Frame& frame) { handle_frame(frame); },
+                                       .on_revocations = handlers_.on_revocations})) {
   record_ = load_record(store);
 }
 

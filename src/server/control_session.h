@@ -27,6 +27,7 @@ class ControlSession {
     // Adds the server's state to a heartbeat, and to a batch that is about to leave.
     std::function<void(proto::Heartbeat&)> complete_heartbeat;
     std::function<void(proto::ServerMessage&)> complete_batch;
+    std::function<void(const proto::KeyRecords&)> on_revocations;
   };
 
   ControlSession(Runtime& runtime, const ServerOptions& options, Store& store, Handlers handlers);
@@ -44,6 +45,9 @@ class ControlSession {
   bool is_mass_failover() const { return batch_timer_.is_mass_failover(); }
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
+  void send_revocations(const proto::KeyRecords& records) {
+    connection_->send_to_leader(FrameType::kRevocations, records);
+  }
 
   // The owner record has room for this, too. Saving it requires is_accepted().
   ScrubPosition get_scrub_position() const { return record_.scrub_position; }

@@ -42,11 +42,11 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       scrubber_(*this, control_.get_scrub_position(),
                 [this](ScrubPosition position) { control_.save_scrub_position(position); }),
       copy_reporter_(*this, replicas_),
-      acceptor_(runtime, options.credential,
+      acceptor_(runtime, options.credential, admission_,
                 [this](std::unique_ptr<Connection> connection, Frame& frame) {
                   route_connection(std::move(connection), frame);
                 }),
-      fill_acceptor_(runtime, options.credential,
+      fill_acceptor_(runtime, options.credential, admission_,
                      [this](std::unique_ptr<Connection> connection, Frame& frame) {
                        if (is_from_server(*connection) && frame.type == FrameType::kFillOpen) {
                          fill_receiver_.accept_connection(std::move(connection), frame);
@@ -138,6 +138,15 @@ void DiskService::send_reply(const PendingRequest& request, ClientReply reply, B
   clients_.send_reply(request.session, reply, std::move(payload));
 }
 
+RevocationTracker::Handlers DiskService::make_revocation_handlers() {
+  return {.enforce = [this](const KeyTable& table) { admission_.enforce_revocations(table); },
+          .send_to_peers =
+              [this](const auto& records) {
+                links_.send_to_all_peers(FrameType::kRevocations, records);
+              },
+          .send_to_leader = [this](const auto& records) { control_.send_revocations(records); }};
+}
+
 LinkContext DiskService::make_link_context() {
   return {.runtime = runtime_,
           .credential = options_.credential,
@@ -149,7 +158,17 @@ LinkContext DiskService::make_link_context() {
               [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
                 if (frame.type == FrameType::kAppend)
                   statistics_.record_foreground(runtime_.get_time());
-                return replicas_.handle_peer_frame(link, frame);
+                if (frame.type != FrameType::kRevocations)
+                  return replicas_.handle_peer_frame(link, frame);
+                proto::KeyRecords records;
+                if (!frame.decode_message(records)) return false;
+                revocations_.handle_peer_records(records);
+                return true;
+              },
+          .on_session_started =
+              [this](Channel& channel) {
+                if (revocations_.get_records().ByteSizeLong() != 0)
+                  channel.send_message(FrameType::kRevocations, revocations_.get_records());
               },
           .on_change = [this] { schedule_poll(); },
           .on_echo = [this](VolumeId volume) { replicas_.notify_replica(volume); }};
@@ -188,7 +207,9 @@ ControlSession::Handlers DiskService::make_control_handlers() {
           .on_message = [this](const auto& message) { handle_controller_message(message); },
           .on_rejected = std::bind_front(&DiskService::reject_store, this),
           .complete_heartbeat = complete_heartbeat,
-          .complete_batch = complete_batch};
+          .complete_batch = complete_batch,
+          .on_revocations =
+              std::bind_front(&RevocationTracker::handle_controller_records, &revocations_)};
 }
 
 void DiskService::route_connection(std::unique_ptr<Connection> connection,
@@ -242,6 +263,7 @@ void DiskService::run_periodic_work() {
   update_condition();
   spare_space_.update();
   update_fill_port();
+  revocations_.update(runtime_.get_time(), control_.get_session() != 0);
   links_.update_connections();
   poll_sweep_.start_paced_sweep();
   control_.send_heartbeat();
@@ -257,6 +279,7 @@ void DiskService::run_periodic_work() {
   }
   if (!is_second_tick) return;
 
+  revocations_.return_lost_revocations();
   const LatencyHistogram& latencies = statistics_.finish_interval();
   using enum ForegroundBaseline::Phase;
   if (fill_receiver_.update_sources() || fill_sender_.has_flows()) {

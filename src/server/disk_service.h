@@ -17,6 +17,7 @@
 #include "server/fill_receiver.h"
 #include "server/fill_sender.h"
 #include "server/link_table.h"
+#include "server/revocation_tracker.h"
 #include "server/spare_space_monitor.h"
 
 namespace buddy {
@@ -70,6 +71,7 @@ class DiskService final : private ReplicaHost {
   ClientDirectory& get_clients() override { return clients_; }
 
   void reject_store(StoreDisposal disposal, const std::string& reason);
+  RevocationTracker::Handlers make_revocation_handlers();
   LinkContext make_link_context();
   ControlSession::Handlers make_control_handlers();
   void route_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
@@ -96,6 +98,8 @@ class DiskService final : private ReplicaHost {
   ForegroundBaseline baseline_;
   VolumeSweep poll_sweep_;
   std::unique_ptr<Timer> tick_timer_;
+  KeyAdmission admission_;
+  RevocationTracker revocations_{make_revocation_handlers()};
   LinkTable links_;
   ClientSessions clients_;
   ControlSession control_;

@@ -87,9 +87,11 @@ class FillReceiverTest : public storage::StoreTestBase {
   ReplicaTable replicas_{replica_host_};
   TrafficStatistics statistics_;
   std::optional<FillReceiver> receiver_;
-  Acceptor acceptor_{host, {}, [this](std::unique_ptr<Connection> connection, Frame& frame) {
-                       receiver_->accept_connection(std::move(connection), frame);
-                     }};
+  KeyAdmission admission_;
+  Acceptor acceptor_{
+      host, {}, admission_, [this](std::unique_ptr<Connection> connection, Frame& frame) {
+        receiver_->accept_connection(std::move(connection), frame);
+      }};
   const std::unique_ptr<Listener> listener_ =
       host.listen("server:1", [this](auto stream) { acceptor_.accept(std::move(stream)); }).value();
   const std::unique_ptr<Channel> channel_ = connect_channel(

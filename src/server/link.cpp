@@ -236,6 +236,7 @@ void Link::start_session(const PeerHello& hello) {
   session_ = ++session_count_;
   connect_delay_ = kHeartbeatInterval;
   send_with_ping({}, is_bug_seeded("first_ping_is_not_padded") ? 0 : ChannelMonitor::kPaddingBytes);
+  if (context_.on_session_started) context_.on_session_started(connection_->get_channel());
   context_.on_change();
 }
 

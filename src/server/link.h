@@ -26,6 +26,8 @@ struct LinkContext {
   std::function<size_t()> count_links;  // LinkTable sets it.
   // Returns false if the frame is malformed.
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
+  // Optional. Sends what a new session begins with.
+  std::function<void(Channel&)> on_session_started;
   // A session began, or the health changed. It must not call back into the link.
   std::function<void()> on_change;
   // A link became degraded or unreachable. LinkTable sets it.
@@ -73,6 +75,10 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void probe_peer(Duration max_sample_age = ChannelMonitor::kLimits.min_timeout);
   // Sends a ping, and calls ChannelMonitor::record_suspicion.
   void suspect_peer();
+  // Discards the message without a session.
+  void send_message(FrameType type, const google::protobuf::MessageLite& message) {
+    if (session_ != 0) connection_->get_channel().send_message(type, message);
+  }
   // Tells the peer this disk's condition.
   void send_heartbeat(PeerHeartbeat heartbeat = {}, Buffer padding = {});
 

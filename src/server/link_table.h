@@ -20,6 +20,9 @@ class LinkTable {
   void set_partners(const google::protobuf::RepeatedField<uint64_t>& partners);
   void set_condition(proto::ServerCondition condition);
   void set_space_shortage(SpaceShortage shortage);
+  void send_to_all_peers(FrameType type, const google::protobuf::MessageLite& message) {
+    for (const auto& [peer, link] : links_) link->send_message(type, message);
+  }
   // Does nothing without a link to `peer`.
   void probe_peer(DiskId peer);
   void suspect_peer(DiskId peer);

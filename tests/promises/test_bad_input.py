@@ -15,6 +15,7 @@ from transports import NBD_REQUEST_MAGIC, NbdSession, connect_socket
 
 PROTOCOL_VERSION = 7
 CONTROLLER_SERVICE, SERVER_SERVICE = 1, 2
+SERVICE_NAMES = {CONTROLLER_SERVICE: "controller", SERVER_SERVICE: "server"}
 CLIENT_PRINCIPAL = struct.pack("<QBB6x128s", 0, 6, 0, b"client")
 CLUSTER_PRINCIPAL = struct.pack("<QBB6x128s", 0, 1, 0, b"cluster")
 HELLO_TYPE, RESPONSE_TYPE = 1, 3
@@ -36,7 +37,17 @@ def encode_frame(frame_type, header=b"", payload=b"", payload_bytes=None):
 
 
 def read_key(cluster, name):
-    return bytes.fromhex((cluster.directory / "config" / name).read_text().split()[1])
+    """Returns the fields of a key file."""
+    words = (cluster.directory / "config" / name).read_text().split()
+    return dict(zip(words[1::2], words[2::2]))
+
+
+def derive_secret(key, principal, service):
+    if "cluster-key" not in key:
+        return bytes.fromhex(key[f"{SERVICE_NAMES[service]}-secret"])
+    label = f"buddy-{SERVICE_NAMES[service]}s".encode()
+    verifier = hmac.digest(bytes.fromhex(key["cluster-key"]), label, "sha256")
+    return hmac.digest(verifier, principal, "sha256")
 
 
 def list_native_addresses(cluster):
@@ -50,15 +61,13 @@ def open_channel(address, principal, key):
     connection = socket.create_connection(address[:2], timeout=30)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     service = address[2]
-    if principal == CLUSTER_PRINCIPAL:
-        label = b"buddy-servers" if service == SERVER_SERVICE else b"buddy-controllers"
-        key = hmac.digest(hmac.digest(key, label, "sha256"), principal, "sha256")
-    hello = struct.pack("<HHB3x2Q16s", PROTOCOL_VERSION, PROTOCOL_VERSION, service, 0, 0,
-                        os.urandom(16)) + principal
+    cluster_key_id = int(key["cluster-key-id"], 16)
+    hello = struct.pack("<HHB3x2Q16s", PROTOCOL_VERSION, PROTOCOL_VERSION, service, cluster_key_id,
+                        cluster_key_id, os.urandom(16)) + principal
     connection.sendall(encode_frame(HELLO_TYPE, hello))
     challenge = connection.makefile("rb", buffering=0).read(24 + 48)[24:]
     transcript = b"buddy-handshake\0" + struct.pack("<H", len(hello)) + hello + challenge[16:]
-    digest = hmac.digest(key, transcript, "sha256")
+    digest = hmac.digest(derive_secret(key, principal, service), transcript, "sha256")
     connection.sendall(encode_frame(RESPONSE_TYPE, digest[16:]))
     return connection
 
@@ -96,6 +105,7 @@ def encode_client_hello(cluster, server):
 
 def test_only_the_right_key_gets_a_reply(serving_cluster):
     client_key = read_key(serving_cluster, "client.key")
+    zero_key = client_key | {"controller-secret": "00" * 32, "server-secret": "00" * 32}
     addresses = list_native_addresses(serving_cluster)
     ping = encode_frame(CLIENT_PING_TYPE, bytes(8))
     frames = encode_client_hello(serving_cluster, "server-1") + ping
@@ -103,7 +113,7 @@ def test_only_the_right_key_gets_a_reply(serving_cluster):
         connection.sendall(frames)
         assert connection.recv(MIB) == ping
     for address in addresses:
-        for principal, key in [(CLIENT_PRINCIPAL, bytes(32)), (CLUSTER_PRINCIPAL, client_key)]:
+        for principal, key in [(CLIENT_PRINCIPAL, zero_key), (CLUSTER_PRINCIPAL, client_key)]:
             assert send_until_closed(open_channel(address, principal, key), frames, False) == b""
         assert send_until_closed(socket.create_connection(address[:2], 30), frames, False) == b""
 

@@ -85,9 +85,9 @@ Result<> copy_credential(const fs::path& source, const fs::path& destination) {
 }
 
 // Relative to the credentials, and to a host's directory.
-std::vector<fs::path> list_key_files() {
+std::vector<fs::path> list_tls_files() {
   const TlsFiles tls = get_tls_files(kTlsDirectory);
-  return {kClientKeyFile, kClusterKeyFile, tls.certificate_path, tls.key_path};
+  return {tls.certificate_path, tls.key_path};
 }
 
 void remove_if_empty(const fs::path& directory) {
@@ -123,7 +123,9 @@ Result<> remove_generated_configs(const fs::path& directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     const Result<bool> is_generated = is_generated_config(entry.path());
     RETURN_IF_ERROR(is_generated);
-    if (*is_generated) fs::remove(entry.path());
+    if (!*is_generated) continue;
+    fs::remove(fs::path(entry.path()).replace_extension(".key"));
+    fs::remove(entry.path());
   }
   return {};
 }
@@ -133,7 +135,8 @@ Result<> remove_generated_files(const fs::path& host_directory) {
   const Result<bool> is_generated = is_generated_config(host_directory / "cluster.toml");
   RETURN_IF_ERROR(is_generated);
   if (*is_generated) {
-    for (const fs::path& file : list_key_files()) fs::remove(host_directory / file);
+    for (const fs::path& file : list_tls_files()) fs::remove(host_directory / file);
+    fs::remove(host_directory / kClientKeyFile);  // From releases before 0.4.0.
   }
   RETURN_IF_ERROR(remove_generated_configs(host_directory));
   for (const fs::directory_entry& entry : fs::directory_iterator(host_directory)) {
@@ -145,19 +148,20 @@ Result<> remove_generated_files(const fs::path& host_directory) {
   return {};
 }
 
-Result<> write_host_keys(const Topology& topology, const std::set<Role>& roles,
+// The host's cluster.toml has the key with the most rights among its processes.
+Result<> write_host_keys(const Topology& topology,
+                         const std::vector<const ProcessSpecification*>& processes,
                          const fs::path& credentials, const fs::path& host_directory) {
-  const bool is_client_only = roles == std::set{Role::kGateway};
   std::vector<fs::path> files;
-  if (roles.contains(Role::kGateway)) files.emplace_back(kClientKeyFile);
-  if (!is_client_only) files.emplace_back(kClusterKeyFile);
-  if (roles.contains(Role::kEtcd)) {
-    const TlsFiles tls = get_tls_files(kTlsDirectory);
-    files.insert(files.end(), {tls.certificate_path, tls.key_path});
+  for (const Role role : {Role::kController, Role::kServer, Role::kGateway}) {
+    for (const ProcessSpecification* process : processes) {
+      if (process->role == role) files.push_back(get_key_path(topology, *process));
+    }
   }
+  if (std::ranges::count(processes, Role::kEtcd, &ProcessSpecification::role) > 0)
+    std::ranges::copy(list_tls_files(), std::back_inserter(files));
   // It comes first, because it marks the keys as generated.
-  RETURN_IF_ERROR(write_client_config(topology, host_directory / "cluster.toml",
-                                      is_client_only ? kClientKeyFile : kClusterKeyFile));
+  RETURN_IF_ERROR(write_client_config(topology, host_directory / "cluster.toml", files.front()));
   for (const fs::path& file : files) {
     RETURN_IF_ERROR(copy_credential(credentials / file, host_directory / file));
   }
@@ -166,16 +170,19 @@ Result<> write_host_keys(const Topology& topology, const std::set<Role>& roles,
 
 }  // namespace
 
-Result<> create_credentials(const fs::path& directory) {
+Result<> create_credentials(const fs::path& directory, bool has_client_key) {
   if (fs::exists(directory)) return {};
   const fs::path partial = directory.string() + ".partial";
   fs::remove_all(partial);
   RETURN_IF_ERROR(create_private_directory(partial));
   RETURN_IF_ERROR(create_private_directory(partial / kTlsDirectory));
-  const Key key = make_shared_cluster_key(generate_secret());
+  Key key{make_shared_cluster_principal()};
+  add_cluster_key(key);
   RETURN_IF_ERROR(save_key(partial / kClusterKeyFile, key));
-  RETURN_IF_ERROR(
-      save_key(partial / kClientKeyFile, derive_key(key, make_shared_client_principal())));
+  if (has_client_key) {
+    RETURN_IF_ERROR(
+        save_key(partial / kClientKeyFile, derive_key(key, make_shared_client_principal())));
+  }
   RETURN_IF_ERROR(generate_tls_files(partial / kTlsDirectory));
   fs::rename(partial, directory);
   return sync_parent_directory(fs::absolute(directory));
@@ -189,9 +196,7 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
                               const fs::path& config_directory) {
   const Role role = process.role;
   TomlWriter writer;
-  add_cluster_table(
-      writer, topology,
-      fmt::format("../{}", role == Role::kGateway ? kClientKeyFile : kClusterKeyFile));
+  add_cluster_table(writer, topology, ".." / get_key_path(topology, process));
   if (role == Role::kGateway) writer.add_string("zone", process.zone);
 
   writer.begin_table(fmt::format("[{}]", get_role_name(role)));
@@ -242,9 +247,10 @@ Result<> write_prometheus_targets(const Topology& topology, const fs::path& path
   return replace_public_file(path, groups.dump(2) + "\n");
 }
 
-Result<> write_deployment(const Topology& topology, const fs::path& output_directory) {
-  const fs::path credentials = output_directory / "credentials";
-  const fs::path hosts = output_directory / "hosts";
+Result<> write_deployment(const Topology& topology, const fs::path& output_directory,
+                          bool may_self_attach) {
+  const fs::path credentials = output_directory / kCredentialsDirectory;
+  const fs::path hosts = output_directory / kHostsDirectory;
   if (!fs::exists(credentials) &&
       (fs::exists(hosts) || fs::exists(output_directory / "cluster.toml"))) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -261,25 +267,29 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
     fs::permissions(output_directory, fs::perms::group_exec | fs::perms::others_exec,
                     fs::perm_options::add);
   }
-  RETURN_IF_ERROR(create_credentials(credentials));
-  for (const fs::path& file : list_key_files()) RETURN_IF_ERROR(read_file(credentials / file));
+  RETURN_IF_ERROR(create_credentials(credentials, /*has_client_key=*/false));
+  for (const fs::path& file : list_tls_files()) RETURN_IF_ERROR(read_file(credentials / file));
+  RETURN_IF_ERROR(load_key(credentials / kClusterKeyFile, Right::kAdminister));
+  for (const ProcessSpecification& process : topology.processes) {
+    RETURN_IF_ERROR(issue_process_key(topology, process, credentials, may_self_attach));
+  }
   RETURN_IF_ERROR(create_private_directory(hosts));
   for (const fs::directory_entry& entry : fs::directory_iterator(hosts)) {
     if (entry.is_directory()) RETURN_IF_ERROR(remove_generated_files(entry.path()));
   }
 
-  std::map<std::string, std::set<Role>> roles_by_host;
+  std::map<std::string, std::vector<const ProcessSpecification*>> processes_by_host;
   for (const ProcessSpecification& process : topology.processes) {
-    roles_by_host[process.host].insert(process.role);
+    processes_by_host[process.host].push_back(&process);
     RETURN_IF_ERROR(write_process_config(topology, process, hosts / process.host));
   }
-  for (const auto& [host, roles] : roles_by_host) {
-    RETURN_IF_ERROR(write_host_keys(topology, roles, credentials, hosts / host));
+  for (const auto& [host, processes] : processes_by_host) {
+    RETURN_IF_ERROR(write_host_keys(topology, processes, credentials, hosts / host));
   }
   RETURN_IF_ERROR(write_inventory(topology, output_directory));
   RETURN_IF_ERROR(write_prometheus_targets(topology, output_directory / "prometheus_targets.json"));
   return write_client_config(topology, output_directory / "cluster.toml",
-                             fmt::format("credentials/{}", kClusterKeyFile));
+                             fs::path(kCredentialsDirectory) / kClusterKeyFile);
 }
 
 }  // namespace buddy

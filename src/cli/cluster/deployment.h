@@ -1,22 +1,22 @@
 #pragma once
 
 // Generates credentials and configuration files from a topology. A configuration directory holds
-// the keys (cluster.key, client.key, tls/) and one ROLE/NAME.toml per process.
+// tls/, and for each process ROLE/NAME.toml and ROLE/NAME.key. See also key_directory.h.
 
 #include <filesystem>
 #include <string>
 
+#include "cli/cluster/key_directory.h"
 #include "cli/cluster/topology.h"
 #include "common/result.h"
 
 namespace buddy {
 
-inline constexpr const char* kClusterKeyFile = "cluster.key";
-inline constexpr const char* kClientKeyFile = "client.key";
 inline constexpr const char* kTlsDirectory = "tls";
 
-// Creates `directory` with all keys, atomically. Does nothing if it exists.
-Result<> create_credentials(const std::filesystem::path& directory);
+// Creates `directory` with cluster.key and tls/, atomically. Does nothing if it exists. A
+// client.key lets programs on this machine open every volume.
+Result<> create_credentials(const std::filesystem::path& directory, bool has_client_key);
 
 std::filesystem::path get_config_path(const std::filesystem::path& config_directory,
                                       const ProcessSpecification& process);
@@ -35,7 +35,8 @@ Result<> write_prometheus_targets(const Topology& topology, const std::filesyste
 // Writes credentials/ unless it exists, then replaces cluster.toml, servers.txt,
 // prometheus_targets.json and hosts/HOST, a configuration directory with only the keys that the
 // host's processes need. It deletes only files that it has generated. Fails without a change if
-// check_no_process_renamed does.
-Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory);
+// check_no_process_renamed does. `may_self_attach` is as for issue_process_key.
+Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory,
+                          bool may_self_attach);
 
 }  // namespace buddy

@@ -112,7 +112,7 @@ Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
 }
 
 Result<> LocalCluster::write_shared_files() const {
-  RETURN_IF_ERROR(create_credentials(get_config_directory()));
+  RETURN_IF_ERROR(create_credentials(get_config_directory(), /*has_client_key=*/true));
   RETURN_IF_ERROR(write_inventory(topology_, directory_));
   RETURN_IF_ERROR(write_prometheus_targets(topology_, directory_ / "prometheus_targets.json"));
   return write_client_config(topology_, get_client_config_path(), "config/cluster.key");
@@ -177,6 +177,7 @@ Result<> LocalCluster::launch(const ProcessList& processes,
   std::vector<LaunchRequest> requests;
   for (const ProcessSpecification* process : processes) {
     RETURN_IF_ERROR(create_private_directory(get_data_directory(*process)));
+    RETURN_IF_ERROR(issue_process_key(topology_, *process, get_config_directory()));
     RETURN_IF_ERROR(write_process_config(topology_, *process, get_config_directory()));
     LaunchRequest& request = requests.emplace_back();
     request.arguments = {get_role_name(process->role), "--config",

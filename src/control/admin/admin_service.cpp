@@ -1,5 +1,7 @@
 #include "control/admin/admin_service.h"
 
+#include "control/admin/audit_log.h"
+#include "control/admin/key_service.h"
 #include "control/admin/request_ticket.h"
 
 namespace buddy {
@@ -80,6 +82,11 @@ Result<> AdminService::execute_call(const Call& call) {
           context_.state.cluster_id);
     }
     send_result(call, {});
+  } else if (request.has_list_keys()) {
+    proto::AdminReply reply;
+    reply.set_request_id(request.request_id());
+    *reply.mutable_key_report() = report_keys(context_, request.list_keys());
+    context_.connections.send_message(call.connection, FrameType::kAdminReply, reply);
   } else if (request.has_read_backup()) {
     if (context_.state.disks_by_index.empty()) {
       return make_error(
@@ -104,6 +111,7 @@ Result<> AdminService::execute_change(const Call& call) {
   } else {
     RETURN_IF_ERROR(check_ticket(context_.state, request));
     const Result<> result = changes_.queue_change(request);
+    log_admin_change(request, result);
     if (!result) context_.queue.add_entry(make_refusal_entry(request, result.error()));
     pending_request_ids_.insert(request.request_id());
     if (is_cluster_change(request)) has_pending_cluster_change_ = true;
@@ -140,7 +148,7 @@ void AdminService::send_result(const Call& call, const Result<>& result) {
 void AdminService::send_change_reply(const Call& call) {
   const Request& request = call.request;
   if (request.has_delete_volume() || request.has_vouch_for_disks() ||
-      request.has_clear_saved_tails() || request.has_confirm_restore())
+      request.has_clear_saved_tails() || request.has_confirm_restore() || request.has_change_keys())
     return send_result(call, {});
   if (request.has_create_volumes()) {
     return creator_.call_when_started(

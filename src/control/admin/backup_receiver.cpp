@@ -1,6 +1,7 @@
 #include "control/admin/backup_receiver.h"
 
 #include "common/log.h"
+#include "control/admin/audit_log.h"
 #include "control/restore/restored_cluster.h"
 
 namespace buddy {
@@ -66,6 +67,7 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
   if (backup->get_state().cluster_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the backup holds no cluster");
   }
+  log_admin_change(request, {});
   backup_ = std::move(*backup);
   request_id_ = request.request_id();
   write_timer_->start(std::max<Duration>(reconnect_deadline_ - runtime_.get_time(), 0s));

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/quantities.h"
+#include "control/admin/key_service.h"
 #include "control/admin/query_service.h"
 #include "control/admin/request_ticket.h"
 #include "control/admin/retirement_check.h"
@@ -45,7 +46,17 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_vouch_for_disks()) return vouch_for_disks(request);
   if (request.has_clear_saved_tails()) return clear_saved_tails(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
+  if (request.has_change_keys()) return change_keys(request);
   return update_settings(request);
+}
+
+Result<> ChangeWriter::change_keys(const Request& request) {
+  auto records = plan_key_change(context_, request.change_keys(), request.key_name());
+  RETURN_IF_ERROR(records);
+  proto::LogEntry entry = make_entry(request);
+  *entry.mutable_merge_keys() = std::move(*records);
+  context_.queue.add_entry(std::move(entry));
+  return {};
 }
 
 Result<> ChangeWriter::resize_volume(const Request& request) {

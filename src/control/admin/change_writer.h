@@ -32,6 +32,7 @@ class ChangeWriter {
   Result<> clear_saved_tails(const proto::AdminRequest& request);
   Result<> vouch_for_disks(const proto::AdminRequest& request);
   Result<> set_server_mode(const proto::AdminRequest& request);
+  Result<> change_keys(const proto::AdminRequest& request);
   Result<> update_settings(const proto::AdminRequest& request);
 
   LeaderContext& context_;

@@ -35,6 +35,11 @@ std::string make_subject(const proto::AdminRequest& request) {
   if (request.has_set_server_mode()) {
     return fmt::format("the mode of server '{}'", request.set_server_mode().name());
   }
+  if (const proto::KeyChange& change = request.change_keys();
+      change.has_create() || change.has_revoke()) {
+    return fmt::format("key '{}'",
+                       (change.has_create() ? change.create() : change.revoke()).name());
+  }
   return request.has_update_settings() ? "the settings" : "";
 }
 
@@ -53,7 +58,7 @@ const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
 bool is_cluster_change(const proto::AdminRequest& request) {
   return request.has_set_server_mode() || request.has_vouch_for_disks() ||
          request.has_clear_saved_tails() || request.has_confirm_restore() ||
-         request.update_settings().ByteSizeLong() != 0;
+         request.has_change_keys() || request.update_settings().ByteSizeLong() != 0;
 }
 
 bool needs_ticket(const proto::AdminRequest& request) {

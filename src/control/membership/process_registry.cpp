@@ -98,7 +98,7 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
   }
   if (gateway_names_.try_emplace(connection, process.name()).first->second != process.name())
     return;
-  // A client key vouches for nothing else.
+  // A gateway's key vouches for nothing else.
   Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
   entry.process.set_role("gateway");
   entry.process.set_name(process.name());

@@ -21,6 +21,7 @@
 #include "control/control_log.pb.h"
 #include "control/state/indexed_map.h"
 #include "rpc/admin.pb.h"
+#include "rpc/key_table.h"
 
 namespace buddy {
 
@@ -264,6 +265,7 @@ struct ClusterState {
   std::map<std::pair<DiskId, DiskId>, proto::RateCeilingEntry> rate_ceilings;
   // A lower bound on how long the leaders have awaited each disk since the last mass outage.
   std::map<DiskId, uint64_t> absence_seconds;
+  KeyTable keys;
 
   // The latest administrative changes, oldest first.
   std::deque<proto::RecordedRequest> recent_requests;

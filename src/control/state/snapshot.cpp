@@ -153,6 +153,9 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
     entry.set_disk(to_integer(disk));
     entry.set_seconds(seconds);
   }
+  if (proto::KeyRecords keys = state.keys.encode_all(); keys.ByteSizeLong() != 0) {
+    *entries.emplace_back().mutable_merge_keys() = std::move(keys);
+  }
   // These entries precede the volumes, so they erase no copy.
   for (const VolumeId volume : state.diverged_volumes) {
     entries.emplace_back().mutable_record_divergence()->set_volume(to_integer(volume));

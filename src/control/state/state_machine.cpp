@@ -229,6 +229,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kSetAbsence:
       set_absence(state_, entry.set_absence());
       break;
+    case Entry::kMergeKeys:
+      state_.keys.merge(entry.merge_keys());
+      changes_.are_keys_changed = true;
+      break;
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
@@ -616,7 +620,7 @@ void StateMachine::clear_cluster() {
   cleared.leader_name = state_.leader_name;
   cleared.recent_terms = state_.recent_terms;
   state_ = std::move(cleared);
-  changes_ = {};
+  changes_ = {.are_keys_changed = true};
 }
 
 Volume* StateMachine::begin_change(VolumeId id, bool is_route_changed) {

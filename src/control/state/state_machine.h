@@ -35,6 +35,7 @@ struct StateChanges {
   std::vector<DiskId> disks;
   std::vector<DiskId> readdressed_disks;
   bool are_settings_changed = false;
+  bool are_keys_changed = false;
 };
 
 class StateMachine {

@@ -141,7 +141,8 @@ SimulatedServer& Deployment::add_server() {
                     .physical_host = fmt::format(
                         "host-{}", options_.host_count == 0 ? index : index % options_.host_count),
                     .controller_addresses = controller_addresses_,
-                    .credential = kClusterCredential,
+                    .credential = derive_credential(
+                        kClusterCredential, {fmt::format("server-{}", index), KeyRole::kServer}),
                     .capacity_bytes = options_.capacity_bytes,
                     .cache_bytes = options_.cache_bytes});
   server.start();

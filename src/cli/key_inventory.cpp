@@ -1,0 +1,62 @@
+#include "cli/key_inventory.h"
+
+#include "cli/cluster/key_directory.h"
+#include "rpc/key_file.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+KeyInventory::Entry& add_entry(KeyInventory& inventory, const Principal& principal) {
+  KeyInventory::Entry& entry = inventory.entries[{principal.name, principal.serial}];
+  entry.principal = principal;
+  entry.is_revoked = inventory.table.is_revoked(principal);
+  return entry;
+}
+
+// The secrets prove it, because every cluster with key files of version 1 has the same identifier.
+bool is_issued_by(const Key& key, const Key& issuer) {
+  const Key expected = derive_key(issuer, key.principal);
+  return std::ranges::find_first_of(key.secrets, expected.secrets) != key.secrets.end();
+}
+
+}  // namespace
+
+Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& request) {
+  proto::AdminRequest admin_request;
+  *admin_request.mutable_list_keys() = request;
+  const Result<proto::AdminReply> reply = client.call(admin_request);
+  RETURN_IF_ERROR(reply);
+  const Result<Key> issuer = load_key(client.get_key_path(), Right::kAdminister);
+  RETURN_IF_ERROR(issuer);
+
+  KeyInventory inventory;
+  inventory.table.merge(reply->key_report().records());
+  for (const proto::KeyRecord& record : reply->key_report().records().keys()) {
+    KeyInventory::Entry& entry = add_entry(inventory, decode_principal(record));
+    std::error_code error;
+    if (!fs::is_regular_file(record.path(), error)) continue;
+    const Result<Key> key = load_key(record.path());
+    if (key && key->principal == entry.principal) entry.paths.insert(record.path());
+  }
+  for (const proto::KeyUse& use : reply->key_report().uses()) {
+    add_entry(inventory, decode_principal(use.key()))
+        .connection_counts[ClusterKeyId{use.cluster_key_id()}] = use.connection_count();
+  }
+  add_entry(inventory, issuer->principal).paths.insert(client.get_key_path());
+  for (const fs::path& path : list_key_files(client.get_key_path().parent_path())) {
+    const Result<Key> key = load_key(path);
+    if (!key) {
+      inventory.file_errors.push_back(key.error().message);
+    } else if (is_issued_by(*key, *issuer) || inventory.table.is_revoked(key->principal)) {
+      add_entry(inventory, key->principal).paths.insert(path);
+    } else {
+      inventory.file_errors.push_back(
+          fmt::format("{} belongs to another cluster, or predates a rotation", path.string()));
+    }
+  }
+  return inventory;
+}
+
+}  // namespace buddy

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "admin/admin_client.h"
+#include "rpc/key_table.h"
+
+namespace buddy {
+
+// Every key that an administrator can know of. `buddy init` works without a cluster, so the control
+// log alone lists only the keys that have been created or revoked by command.
+struct KeyInventory {
+  struct Entry {
+    Principal principal;
+    bool is_revoked = false;
+    // At the leader, by the cluster key that they use.
+    std::map<ClusterKeyId, uint64_t> connection_counts;
+    // The files on this machine that hold the key.
+    std::set<std::filesystem::path> paths;
+  };
+
+  KeyTable table;
+  // By name and serial.
+  std::map<std::pair<std::string, uint64_t>, Entry> entries;
+  // Why files in the key directory are not among the entries.
+  std::vector<std::string> file_errors;
+};
+
+// Combines the control log, the leader's connections, and the key directory of the client's key.
+Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& request = {});
+
+}  // namespace buddy

@@ -1,0 +1,171 @@
+// buddy key rotate. No secret travels over the network or enters the control log, so the holder of
+// the old cluster key learns nothing of the new one.
+//
+// 1. Every key file gets the secrets of a new cluster key beside the old ones.
+// 2. The command waits until every connection to the leader has proved the new secrets.
+// 3. The control log retires the old cluster key.
+// 4. The files lose the old secrets.
+//
+// The administrator's own file is the first to change in step 1 and the last in step 4, so the
+// command continues an interrupted rotation if and only if that file has two cluster keys.
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_command.h"
+#include "cli/cluster/key_directory.h"
+#include "cli/key_inventory.h"
+#include "command_line/output.h"
+#include "common/name_list.h"
+#include "rpc/key_file.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollInterval = 500ms;
+constexpr size_t kMaxListedNameCount = 10;
+
+class KeyRotateCommand : public AdminCommand {
+  void declare_options(OptionList& options) override {
+    options.add_duration("--timeout", timeout_,
+                         "How long to wait for hosts to get their new files");
+    options.add_flag("--force", is_forced_,
+                     "After the timeout, disconnect the hosts that still have their old files");
+  }
+
+  Result<> execute() override {
+    const fs::path& path = get_client().get_key_path();
+    const FileDescriptor lock(open(get_directory().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!lock.is_open()) return make_file_error("open", get_directory());
+    if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+      return make_error(ErrorCode::kFailedPrecondition, "another rotation is running in {}",
+                        get_directory().string());
+    }
+    Result<Key> issuer = load_key(path, Right::kAdminister);
+    RETURN_IF_ERROR(issuer);
+    Result<KeyInventory> inventory = collect_keys(get_client());
+    RETURN_IF_ERROR(inventory);
+    for (const std::string& error : inventory->file_errors) {
+      fmt::print(stderr, "warning: this file is not renewed: {}\n", error);
+    }
+
+    if (issuer->secrets.size() == 1) add_cluster_key(*issuer);
+    const ClusterKeyId old_id = issuer->secrets.front().cluster_key_id;
+    const ClusterKeyId new_id = issuer->secrets.back().cluster_key_id;
+    if (!inventory->table.is_retired(old_id)) {
+      RETURN_IF_ERROR(replace_key(path, *issuer));
+      RETURN_IF_ERROR(write_keys(*issuer, *inventory));
+      RETURN_IF_ERROR(wait_for_hosts(new_id));
+      proto::AdminRequest request;
+      request.mutable_change_keys()->set_retire_cluster_key_id(to_integer(old_id));
+      RETURN_IF_ERROR(call(request));
+    }
+    issuer->secrets.erase(issuer->secrets.begin());
+    RETURN_IF_ERROR(write_keys(*issuer, *inventory));
+    RETURN_IF_ERROR(replace_key(path, *issuer));
+    print_result(*inventory, new_id);
+    return {};
+  }
+
+  fs::path get_directory() { return get_client().get_key_path().parent_path(); }
+
+  // Writes every key that is not revoked, except for the administrator's own file.
+  Result<> write_keys(const Key& issuer, KeyInventory& inventory) {
+    for (auto& [identity, entry] : inventory.entries) {
+      if (entry.is_revoked) continue;
+      if (entry.paths.empty()) entry.paths.insert(choose_renewed_path(entry.principal));
+      const Key key = derive_key(issuer, entry.principal);
+      for (const fs::path& path : entry.paths) {
+        if (path != get_client().get_key_path()) RETURN_IF_ERROR(replace_key(path, key));
+      }
+    }
+    return {};
+  }
+
+  fs::path choose_renewed_path(const Principal& principal) {
+    const fs::path directory = get_directory() / kRenewedKeyDirectory;
+    fs::path path = directory / (principal.name + ".key");
+    const Result<Key> key = load_key(path);
+    if (fs::exists(path) && !(key && key->principal == principal))
+      path = directory / fmt::format("{}-{:016x}.key", principal.name, principal.serial);
+    fmt::print(stderr, "The file of key {} is not on this machine. Replace it with {}\n",
+               principal.name, path.string());
+    return path;
+  }
+
+  Result<> wait_for_hosts(ClusterKeyId new_id) {
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout_;
+    for (;; get_client().pause(kPollInterval)) {
+      const Result<std::vector<std::string>> names = list_unproven_hosts(new_id);
+      RETURN_IF_ERROR(names);
+      if (names->empty()) return {};
+      const std::string text = format_names(*names, kMaxListedNameCount);
+      if (std::chrono::steady_clock::now() < deadline) {
+        report_progress("waiting for the new key files of " + text);
+      } else if (is_forced_) {
+        fmt::print(stderr, "warning: --force disconnects {}\n", text);
+        return {};
+      } else {
+        return make_error(
+            ErrorCode::kTimeout,
+            "the rotation is unfinished, and the old cluster key still works, because "
+            "{} may not have the new one: copy the renewed key files to their hosts, "
+            "and run `buddy key rotate` again",
+            text);
+      }
+    }
+  }
+
+  // A connection uses the new cluster key only if the leader's file has it too.
+  Result<std::vector<std::string>> list_unproven_hosts(ClusterKeyId new_id) {
+    proto::AdminRequest request;
+    request.mutable_list_keys()->set_expected_cluster_key_id(to_integer(new_id));
+    const Result<proto::AdminReply> keys = call(request);
+    RETURN_IF_ERROR(keys);
+    request.mutable_list_servers();
+    const Result<proto::AdminReply> servers = call(request);
+    RETURN_IF_ERROR(servers);
+
+    std::set<std::string> names;
+    for (const proto::KeyUse& use : keys->key_report().uses()) {
+      if (use.cluster_key_id() != to_integer(new_id)) names.insert(use.key().name());
+    }
+    // Such a server is serving, but cannot prove anything to the leader.
+    for (const proto::ServerSummary& server : servers->server_list().servers()) {
+      if (server.state() == "disconnected") names.insert(server.name());
+    }
+    return std::vector(names.begin(), names.end());
+  }
+
+  void print_result(const KeyInventory& inventory, ClusterKeyId new_id) {
+    std::vector<std::string> absent_names;
+    for (const auto& [identity, entry] : inventory.entries) {
+      if (!entry.is_revoked && entry.connection_counts.empty())
+        absent_names.push_back(entry.principal.name);
+    }
+    if (is_json()) {
+      return print_json({{"cluster_key_id", fmt::format("{:016x}", new_id)},
+                         {"generation", get_generation(new_id)},
+                         {"unconnected_keys", absent_names}});
+    }
+    fmt::print("The cluster key is now {:016x}, and its predecessor is retired.\n", new_id);
+    if (absent_names.empty()) return;
+    fmt::print("These keys were not connected. Replace any copies of their files: {}\n",
+               format_names(absent_names, kMaxListedNameCount));
+  }
+
+  Duration timeout_ = 20s;
+  bool is_forced_ = false;
+};
+
+const CommandRegistration<KeyRotateCommand> kRotate(
+    "key rotate", "Replace the cluster key, and with it every key's secrets, without a stop");
+
+}  // namespace
+}  // namespace buddy
