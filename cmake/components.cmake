@@ -15,7 +15,8 @@ function(add_component name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE buddy_${name} buddy_simulator GTest::gmock_main)
     add_dependencies(unit_tests ${name}_test)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES LABELS ${name})
   endif()
 
   file(GLOB_RECURSE fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)

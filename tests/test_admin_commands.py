@@ -52,6 +52,7 @@ def test_global_options_work_in_any_position(cluster):
         assert "server_bytes_per_second" in json.loads(run_buddy(*arguments).stdout)
 
 
+@pytest.mark.quick
 def test_settings_survive_the_loss_of_the_leader(cluster):
     zone_budget = cluster.run_json("budget", "show")["zone_bytes_per_second"]
     cluster.run("budget", "set", "--server", "10MiB/s", "--rack", "0")

@@ -61,6 +61,7 @@ def start_archived_cluster(create_cluster, archive):
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+@pytest.mark.quick
 def test_released_formats_open_with_their_data(create_cluster, archive):
     cluster, volumes = start_archived_cluster(create_cluster, archive)
     assert {volume["name"] for volume in cluster.run_json("volume", "list")} == set(volumes)

@@ -44,6 +44,7 @@ def assert_serves_nothing(cluster):
     assert volume["state"] == "unavailable" and volume["reason"]
 
 
+@pytest.mark.quick
 def test_stale_copy_alone_serves_nothing(cluster):
     original, expected = create_gap(cluster, 4 * MIB)
     current = cluster.get_volume("disk")
@@ -108,6 +109,7 @@ def test_old_buddy_that_returns_during_a_full_copy_is_used(cluster):
     assert cluster.read_volume("disk", size_bytes) == expected
 
 
+@pytest.mark.quick
 def test_killing_every_process_under_load_loses_nothing(cluster):
     load = VerifiedLoad(cluster, create_volumes(cluster, 6))
     load.start()

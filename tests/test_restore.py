@@ -13,6 +13,7 @@ from harness import MIB, SECTOR, wait_until
 from verified_load import VerifiedLoad, create_volumes
 
 
+@pytest.mark.quick
 def test_restored_backup_serves_later_writes_and_reuses_no_epoch(cluster, scratch_directory):
     backup = scratch_directory / "control.backup"
     with VerifiedLoad(cluster, create_volumes(cluster, 6)) as load:

@@ -216,6 +216,7 @@ def test_requests_across_the_end_of_a_smaller_parent(cluster, parent_size):
     assert cluster.get_volume("larger")["parent"] == "disk@first"
 
 
+@pytest.mark.quick
 def test_rollback_needs_a_detached_volume_and_keeps_later_snapshots(cluster):
     expected = create_history(cluster)
     with cluster.connect("disk"):
