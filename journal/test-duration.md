@@ -20,3 +20,11 @@ At a load average of 40 to 80 and with a partly filled compiler cache, the stage
   four at a time on two loaded cores.
 - **A move of a busy volume** fell to about 16 KiB/s per fill at a load average of 90, as the latency feedback allows, and missed
   a test's timeout of 120 s. The three tests of such moves now disable the feedback.
+
+## A tier for each merge
+
+`scripts/test quick` took 205 s with `JOBS=8` at a load average of 70, without the builds: 1,167 unit tests on four jobs
+in 195 s, and meanwhile 24 end-to-end tests on two workers in 113 s. The omitted unit tests are those that exceeded 4 s in one
+loaded run, or their whole suite if a quarter of it did.
+
+In a full run, the unit tests in virtual time now also run during the end-to-end tests. That change has not been timed.
