@@ -153,6 +153,17 @@ def test_deletion_frees_space_in_a_copy_on_write_store(create_mounted_cluster):
         wait_until_writable(export, timeout_seconds=15)
 
 
+@known_bug("opening overwrites the superblocks, for which a full copy-on-write store has no space",
+           is_intermittent=True)
+def test_copy_on_write_store_opens_on_a_full_file_system(create_mounted_cluster):
+    cluster = create_mounted_cluster("btrfs", is_store_copy_on_write=True)
+    cluster.stop(SERVERS[0])
+    fill_file_system(cluster, SERVERS[0])
+    result = cluster.run("cluster", "start", "--dir", cluster.directory, SERVERS[0], check=False)
+    with check_known_bug():
+        assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize("file_system", ["btrfs", "ext4", "xfs"])
 def test_deletion_frees_space_on_a_full_file_system(create_mounted_cluster, file_system):
     """On btrfs the stores inherit compression, and on XFS they share their blocks with copies."""

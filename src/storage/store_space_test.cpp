@@ -176,6 +176,12 @@ TEST_P(FullFileSystemTest, OpeningExchangesASegmentForIntentBlocks) {
   expect_space_is_freed();
 }
 
+TEST_P(FullFileSystemTest, FullStoreWithoutIntentBlocksAdmitsTrims) {
+  fill_file_system();
+  restart_without_intent_blocks(/*can_reuse_space=*/true);
+  check_known_failure(store->can_write(0), "an exchange would leave too little for a deletion");
+}
+
 TEST_P(FullFileSystemTest, StoreWithoutIntentBlocksRefusesWritesUntilADeletion) {
   fill_file_system();
   restart_without_intent_blocks(/*can_reuse_space=*/false);
