@@ -14,4 +14,4 @@ other member may have stopped before its seal.
 
 **Cost.** The lost headers named the changed volumes, so every volume of the two stores waits. No crash causes the wait.
 
-**Tests.** `test_erased_sealed_logs.py`, `ErasedBatchTest`, `StoreDamageTest.ProvenLoss*` and `PowerLossProvesNoLoss`.
+**Tests.** `test_truncated_pairs.py`, `ErasedBatchTest`, `StoreDamageTest.ProvenLoss*` and `PowerLossProvesNoLoss`.

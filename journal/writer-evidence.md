@@ -23,4 +23,4 @@ copy: a fill may have skipped a block because of a committed write whose reply w
 **Still waits.** A volume whose gateway has restarted, whose writer had no earlier write acknowledged, that is degraded, or whose primary has
 marked every copy because a header is missing.
 
-**Tests.** `ErasedBatchTest`, `WriterEvidenceTest` and `StoreDamageTest.DroppedBatchWithAnotherEntryLacksMoreThanWrites`.
+**Tests.** `test_truncated_pairs.py`, `ErasedBatchTest`, `WriterEvidenceTest` and `StoreDamageTest.DroppedBatchWithAnotherEntryLacksMoreThanWrites`.
