@@ -24,6 +24,21 @@ so it failed even when the takeovers had ended. It now pauses each term's leader
 **Left.** Leaders that are each descheduled for over 1.2 s, or for over 0.7 s on a slow log, still depose each other. Each pause is a new fault
 for the stall bound. Above 0.54 s of processor time for one append, the back-off can still exceed 5 s, so an overloaded controller stays outside the bound.
 
-**Tests.** `StallGoalTest.FailoverFinishesWhileEachNewLeaderIsDescheduled`, `StallGoalTest.OverloadedControllerTakesOverWithinTheStallBound`,
+**Tests.** `DescheduledLeaderTest`, `StallGoalTest.OverloadedControllerTakesOverWithinTheStallBound`,
 `StallBoundTest.FailoverFitsAfterTheFailureOfSeveralNewLeaders` and `TakeoverPolicyTest`. Two cases of the last asserted the long back-off after
 301 ms of processor time, and now use 2 s.
+
+## Pauses above 1.2 s
+
+A tester paused each new leader for 2.5 s, and a write waited 19 s, until the pauses ended. It depends on the phase: the leaders depose each other
+once three successive takeovers span more than the timeout. Three changes:
+
+- A record that is applied within 50 ms of a takeover no longer resets the count. It was in flight when the leader paused.
+- The leader must have been unneeded for 350 ms to reset it. A controller that resumes has no current heartbeats, and reset it at once.
+- After four takeovers without a record, the timeout is 3.6 s. It cannot grow earlier, because
+  `FailoverFitsAfterTheFailureOfSeveralNewLeaders` needs 4.8 of its 5 s after the third.
+
+**Failed attempt.** Tripling up to 15 s would outgrow longer pauses, but fails `OverloadedControllerTakesOverWithinTheStallBound`.
+
+**Cost.** If four new leaders in a row fail before their first record, a slow failover can exceed the stall bound. Leaders that each pause
+for over 3.6 s can still depose each other.

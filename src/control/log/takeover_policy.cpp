@@ -29,9 +29,22 @@ constexpr Duration kSteadyPeriod = kStallBound;
 constexpr int kOverloadBackoffFactor = 8;
 constexpr Duration kMaxOverloadTimeout = 3 * kStallBound;
 // Descheduled leaders use no processor time. After this many takeovers without another record, the
-// timeout is at least kUnproductiveTimeout.
+// timeout is at least kUnproductiveTimeout, which fits the stall bound.
 constexpr uint32_t kMinUnproductiveTakeoverCount = 2;
 constexpr Duration kUnproductiveTimeout = 1200ms;
+// Only a timeout that exceeds its pause lets a leader finish a failover. So after further such
+// takeovers the timeout is this long, although a slow failover then exceeds the stall bound.
+constexpr uint32_t kMinLongTimeoutTakeoverCount = 4;
+constexpr Duration kLongUnproductiveTimeout = 3 * kUnproductiveTimeout;
+static_assert(kLongUnproductiveTimeout < kStallBound);
+
+Duration get_unproductive_timeout(uint32_t takeover_count) {
+  if (takeover_count >= kMinLongTimeoutTakeoverCount &&
+      !is_bug_seeded("takeover_timeout_never_outgrows_pauses")) {
+    return kLongUnproductiveTimeout;
+  }
+  return takeover_count >= kMinUnproductiveTakeoverCount ? kUnproductiveTimeout : 0s;
+}
 
 }  // namespace
 
@@ -56,7 +69,13 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
   }
   log_silence_ = {};
   volume_count_ = volume_count;
-  unproductive_takeover_count_ = is_takeover ? unproductive_takeover_count_ + 1 : 0;
+  if (is_takeover) {
+    ++unproductive_takeover_count_;
+    takeover_time_ = now;
+  } else if (now - takeover_time_ >= kLogPollInterval) {
+    // An earlier record may have been in flight when the leader was descheduled.
+    unproductive_takeover_count_ = 0;
+  }
   if (now - std::exchange(append_time_, now) > kMaxReadInterval) series_start_time_ = now;
   if (is_takeover) {
     ++takeover_count_;
@@ -79,7 +98,7 @@ void TakeoverPolicy::record_leadership(MonotonicTime now) {
 }
 
 void TakeoverPolicy::restart_timeout(MonotonicTime now) {
-  progress_time_ = read_time_ = now;
+  progress_time_ = read_time_ = needed_time_ = now;
   log_silence_ = {};
   heartbeat_time_.reset();
   isolation_start_time_.reset();
@@ -104,8 +123,9 @@ bool TakeoverPolicy::is_leader_silent(MonotonicTime time,
 bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
                                       const HeartbeatSummary& heartbeats) {
   is_report_takeover_ = false;
+  if (heartbeats.is_leader_needed) needed_time_ = read_start_time;
   // On a slow log, a failover has no time for the longer timeout.
-  if (!heartbeats.is_leader_needed ||
+  if (read_start_time - needed_time_ >= kMaxReadInterval ||
       read_start_time > read_time_ + kLogPollInterval + kSlowLogLatency) {
     unproductive_takeover_count_ = 0;
   }
@@ -145,9 +165,8 @@ Duration TakeoverPolicy::get_timeout(Duration urgent_timeout, bool is_leader_nee
   const double backoff_seconds =
       std::min(to_seconds(allowance) * std::pow(kBackoffFactor, takeover_count_),
                to_seconds(max_timeout - timeout));
-  const Duration min_timeout =
-      unproductive_takeover_count_ >= kMinUnproductiveTakeoverCount ? kUnproductiveTimeout : 0s;
-  return std::max(timeout + std::max(allowance, from_seconds(backoff_seconds)), min_timeout);
+  return std::max(timeout + std::max(allowance, from_seconds(backoff_seconds)),
+                  get_unproductive_timeout(unproductive_takeover_count_));
 }
 
 }  // namespace buddy

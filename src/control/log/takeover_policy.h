@@ -92,6 +92,10 @@ class TakeoverPolicy {
   // The takeovers since the leader last appended another record or was not needed, or a read was
   // slow.
   uint32_t unproductive_takeover_count_ = 0;
+  MonotonicTime takeover_time_{};
+  // When the leader was last needed, or the timeout was restarted. A controller that has just
+  // resumed has no current heartbeats, so only a longer time shows that the leader is not needed.
+  MonotonicTime needed_time_{};
   // The last record, and the first of its series: one term's records without a long interval.
   MonotonicTime append_time_{};
   MonotonicTime series_start_time_{};

@@ -55,27 +55,58 @@ TEST_F(StallGoalTest, PlannedStopOnABusyDiskStallsBriefly) {
                    "a handover waits for further disk writes");
 }
 
-TEST_F(StallGoalTest, FailoverFinishesWhileEachNewLeaderIsDescheduled) {
-  start_cluster(make_stall_options(4));
-  cluster->run_for(2s);
-  old_primary->kill();
-  submit_write(3);
-  const Duration start_time = cluster->get_world().get_time();
-  const auto get_stall = [&] { return cluster->get_world().get_time() - start_time; };
-  const auto is_written = [&] {
-    return get_client().get_attachments().at(volume).submission_times.empty();
-  };
-  uint64_t paused_term = 0;
-  while (cluster->get_verdict() && !is_written() && get_stall() < 2 * kStallBound) {
-    SimulatedController* leader = cluster->find_leader();
-    if (leader != nullptr && cluster->get_log().get_state().head.term > paused_term) {
+class DescheduledLeaderTest : public StallTest {
+ protected:
+  // Pauses each term's leader once for `pause`, and kills the primary `failure_delay` into the
+  // first pause. Returns the latency of a write.
+  Duration measure_failover(Duration pause, Duration failure_delay, Duration timeout) {
+    start_cluster(make_stall_options(4));
+    cluster->run_for(2s);
+    uint64_t paused_term = 0;
+    const auto pause_new_leader = [&] {
+      SimulatedController* leader = cluster->find_leader();
+      if (leader == nullptr || cluster->get_log().get_state().head.term <= paused_term) return;
       paused_term = cluster->get_log().get_state().head.term;
+      if (pause > 1s) cluster->record_fault("pause", leader->get_name());
       leader->get_host().pause();
-      cluster->get_world().schedule(1s, [leader] { leader->get_host().resume(); });
+      cluster->get_world().schedule(pause, [leader] { leader->get_host().resume(); });
+    };
+    pause_new_leader();
+    cluster->run_for(failure_delay);
+    old_primary->kill();
+    submit_write(3);
+    const Duration start_time = cluster->get_world().get_time();
+    const auto get_stall = [&] { return cluster->get_world().get_time() - start_time; };
+    const auto is_written = [&] {
+      return get_client().get_attachments().at(volume).submission_times.empty();
+    };
+    while (cluster->get_verdict() && !is_written() && get_stall() < timeout) {
+      pause_new_leader();
+      cluster->run_for(50us);
     }
-    cluster->run_for(50us);
+    return get_stall();
   }
-  EXPECT_LT(get_stall() / 1ms, kStallBound / 1ms);
+};
+
+TEST_F(DescheduledLeaderTest, FailoverFitsTheStallBoundWithShortPauses) {
+  EXPECT_LT(measure_failover(1s, /*failure_delay=*/0s, 2 * kStallBound) / 1ms, kStallBound / 1ms);
+}
+
+// Otherwise the standbys depose each leader before it resumes, for as long as the pauses recur.
+TEST_F(DescheduledLeaderTest, TakeoverTimeoutOutgrowsLongPauses) {
+  for (const Duration pause : std::initializer_list<Duration>{1500ms, 2500ms, 3400ms}) {
+    for (const Duration failure_delay : {0s, 1s}) {
+      SCOPED_TRACE(fmt::format("pause_ms={} delay_ms={}", pause / 1ms, failure_delay / 1ms));
+      const Duration limit = 3 * pause + kStallBound;
+      EXPECT_LT(measure_failover(pause, failure_delay, limit) / 1ms, limit / 1ms);
+    }
+  }
+}
+
+// The servers close their connections to a controller that pauses this long.
+TEST_F(DescheduledLeaderTest, ResumedControllerKeepsItsLongerTimeout) {
+  constexpr Duration kLimit = 8s + kStallBound;
+  EXPECT_LT(measure_failover(8s, /*failure_delay=*/0s, kLimit) / 1ms, kLimit / 1ms);
 }
 
 // The simulator has no processor time, so this drives the policy directly.
