@@ -1,5 +1,7 @@
 # A repeated restore quarantines a current store
 
+[one-history-per-restore.md](one-history-per-restore.md) has replaced the fix of causes 1 and 2, and its tests.
+
 **Found by** the model that tested the latest fixes. The model that fixed it found the third cause.
 
 **Symptom.** A restore had used outdated copies of two of three stores. Repeating it with the current stores, as the runbook

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "control/restore/restore_guards.h"
 #include "control/restore/restored_cluster.h"
 #include "health/stall_bound.h"
 #include "rpc/timing.h"
@@ -16,6 +17,8 @@ constexpr Duration kDamageRetryInterval = 1s;
 constexpr Duration kAppendTimeout = kStallBound;
 constexpr Duration kSnapshotSliceInterval = 2ms;
 constexpr uint64_t kSnapshotIntervalBytes = 128 * kMiB;
+// An epoch has 32 bits for its term, which a client key must not be able to exhaust.
+constexpr uint64_t kMaxClientTerm = uint64_t{1} << 30;
 
 }  // namespace
 
@@ -59,11 +62,18 @@ void ReplicatedLog::record_followed_term(DiskId disk, uint64_t term) {
   highest_followed_term_ = std::max(highest_followed_term_, term);
   const ClusterState& state = get_state();
   if (term <= state.term) return;
-  const bool is_own_disk = state.disks.find(disk) != nullptr;
+  const bool is_own_disk =
+      state.disks.find(disk) != nullptr && !is_omitted_from_restore(state, disk);
   if (is_own_disk) cluster_followed_term_ = std::max(cluster_followed_term_, term);
   if (is_leader_ && (is_own_disk || state.is_restore_unconfirmed)) {
     schedule_step_down("a server followed a later term");
   }
+}
+
+void ReplicatedLog::record_client_term(uint64_t term) {
+  const ClusterState& state = get_state();
+  if ((state.cluster_id == 0 || state.is_restore_unconfirmed) && term <= kMaxClientTerm)
+    record_followed_term(DiskId{}, term);
 }
 
 void ReplicatedLog::discard_empty_cluster() {

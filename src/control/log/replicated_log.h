@@ -49,7 +49,9 @@ class ReplicatedLog {
   bool is_rolled_back() const { return is_rolled_back_; }
   // Why this controller does not follow the log, or "".
   std::string describe_read_failure() const;
-  uint64_t get_highest_seen_term() const { return position_file_.get_position().term(); }
+  // Its term is 0 until the position file or the log has been read.
+  const proto::LogPosition& get_seen_position() const { return position_file_.get_position(); }
+  uint64_t get_highest_seen_term() const { return get_seen_position().term(); }
   // Also includes the terms of record_followed_term.
   uint64_t get_highest_known_term() const {
     return std::max({get_state().term, get_highest_seen_term(), highest_followed_term_});
@@ -61,6 +63,8 @@ class ReplicatedLog {
   // A server has followed a leader of `term`, and ignores those of lower terms. So it never
   // registers with a leader on a rolled-back log, and this is the only evidence of the rollback.
   void record_followed_term(DiskId disk, uint64_t term);
+  // The same for a client. That proves no rollback, but a restore continues above `term`.
+  void record_client_term(uint64_t term);
 
   // For the leader.
   RecordQueue& get_queue() { return queue_; }

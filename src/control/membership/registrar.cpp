@@ -112,6 +112,7 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
                         "the disk belongs to cluster {:016x}, but this is cluster {:016x}",
                         registration.cluster_id(), state.cluster_id);
     }
+    RETURN_IF_ERROR(check_no_other_restore(state, copy));
     if (!context_.log.check_position(registration.seen_position())) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the control log, at term {} index {}, lacks term {} index {} that this "

@@ -3,7 +3,6 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/seeded_bug.h"
-#include "control/restore/restored_cluster.h"
 #include "control/state/view_codec.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
@@ -246,89 +245,19 @@ void ReportedVolume::add_running_rollback(const Volume& volume, proto::Lineage& 
 }
 
 std::vector<DiskId> ReportedVolume::list_skipped_disks(const Volume& volume) const {
+  const std::vector<proto::RestorePoint> points = list_restore_points(volume);
   std::vector<DiskId> disks;
-  for (const auto& [reporter, report] : reports_) {
-    if (!volume.is_member(reporter) && is_copy_skipped(volume, reporter)) disks.push_back(reporter);
+  for (const auto& entry : reports_) {
+    const DiskId disk = entry.first;
+    const Report& report = entry.second;
+    if (!report.view || volume.is_member(disk)) continue;
+    const auto has_skipped = [&](const proto::RestorePoint& point) {
+      return RestorePoint::decode(point).has_skipped(report.view->epoch) ||
+             has_skipped_writes(point, *report.view, disk, report.last_sequence);
+    };
+    if (report.has_diverged || std::ranges::any_of(points, has_skipped)) disks.push_back(disk);
   }
   return disks;
-}
-
-bool ReportedVolume::is_copy_skipped(const Volume& volume, DiskId disk) const {
-  if (!has_report(disk)) return false;
-  const Report& report = reports_.at(disk);
-  const auto has_skipped = [&](const proto::RestorePoint& point) {
-    return report.view && (RestorePoint::decode(point).has_skipped(report.view->epoch) ||
-                           has_skipped_writes(point, *report.view, disk, report.last_sequence));
-  };
-  return report.has_diverged || std::ranges::any_of(list_restore_points(volume), has_skipped);
-}
-
-std::vector<DiskId> ReportedVolume::list_later_views(Epoch epoch) const {
-  std::vector<DiskId> disks;
-  for (const auto& [reporter, report] : reports_) {
-    if (report.view && report.view->epoch > epoch) disks.push_back(reporter);
-  }
-  return disks;
-}
-
-uint64_t ReportedVolume::find_earlier_restored_term(const Volume& volume) const {
-  uint64_t term = get_restored_term(volume.id);
-  for (const proto::RestorePoint& point : list_restore_points(volume)) {
-    if (point.restored_term() < get_term(volume.epoch))
-      term = std::max(term, point.restored_term());
-  }
-  return term;
-}
-
-bool ReportedVolume::predates_earlier_restore(const Volume& volume, DiskId disk) const {
-  const uint64_t term = find_earlier_restored_term(volume);
-  if (term == 0 || !has_report(disk)) return false;
-  const Report& report = reports_.at(disk);
-  // The promise may be from an interrupted restore that had returned to this store's history.
-  return get_term(report.promise) <= term ||
-         (report.view && get_term(report.view->epoch) <= term &&
-          has_skipped_epoch(report.view->get_lineage(), volume.epoch));
-}
-
-bool ReportedVolume::is_epoch_superseded(const Volume& volume, Epoch epoch) const {
-  return std::ranges::any_of(list_restore_points(volume), [&](const proto::RestorePoint& point) {
-    return point.restored_term() < get_term(volume.epoch) && Epoch{point.confirmed_epoch()} > epoch;
-  });
-}
-
-ReportedVolume ReportedVolume::select_earlier_reports(const ClusterState& state,
-                                                      const Volume& volume) const {
-  ReportedVolume earlier = *this;
-  std::erase_if(earlier.reports_, [&](const auto& entry) {
-    const auto& [disk, report] = entry;
-    return state.disks.find(disk)->is_lost || !predates_earlier_restore(volume, disk) ||
-           (report.view && get_term(report.view->epoch) > find_earlier_restored_term(volume));
-  });
-  return earlier;
-}
-
-bool ReportedVolume::is_copy_of_other_store(const Volume& volume, DiskId disk) const {
-  if (!predates_earlier_restore(volume, disk)) return false;
-  if (volume.is_member(disk)) return true;
-  const Copy* copy = volume.find_copy(disk);
-  if (copy == nullptr) return false;
-  const Report& report = reports_.at(disk);
-  // A member becomes the target of a pre-copy only after a release, which deletes its view.
-  return report.last_sequence < copy->keep_through ||
-         (copy->keep_through == 0 && report.view && report.view->is_member(disk));
-}
-
-void ReportedVolume::add_reported_copy(DiskId disk, Volume& volume) const {
-  const Report& report = reports_.at(disk);
-  if (!report.view || report.view->find_copy(disk) == nullptr) return;
-  Copy copy = *report.view->find_copy(disk);
-  if (report.view->is_member(disk)) {
-    copy.keep_through = report.watermark;
-    copy.coverage = copy.coverage.intersect({{0, report.watermark}});
-  }
-  volume.copies.insert(volume.copies.begin(), std::move(copy));
-  remove_missing_parent_blocks(volume);
-  remove_missing_ranges(volume);
 }
 
 std::map<DiskId, Sequence> ReportedVolume::list_unrecorded_limits(const Volume& volume) const {

@@ -15,8 +15,9 @@
 // An earlier restore may have skipped a configuration, so a lower epoch is not always an ancestor.
 // Each confirmation therefore leaves a RestorePoint in the lineage, which the views carry.
 //
-// An earlier restore may also have used an outdated copy of a store. The current store then lacks
-// that restore's epochs, and may have other entries at the same sequences.
+// An earlier restore may also have used an outdated copy of a store. The two stores then belong to
+// two histories, which are never merged: a member that lacks the latest epoch counts as old, and
+// any other copy with writes beyond a RestorePoint as diverged.
 
 #include <map>
 #include <optional>
@@ -61,7 +62,7 @@ class ReportedVolume {
   // Adds to the restored `lineage` a rollback that only a member's log names, so that its snapshot
   // cannot be deleted.
   void add_running_rollback(const Volume& volume, proto::Lineage& lineage) const;
-  // The non-members for which is_copy_skipped holds.
+  // The non-members with a configuration or writes that `volume` does not descend from.
   std::vector<DiskId> list_skipped_disks(const Volume& volume) const;
   // The watermark limits that the views of volume.epoch have for non-members without a record.
   std::map<DiskId, Sequence> list_unrecorded_limits(const Volume& volume) const;
@@ -73,22 +74,6 @@ class ReportedVolume {
   bool is_copy_unreleased(const Volume& volume, DiskId disk) const;
   // The member lacks its promise of the committed epoch, so its disk has been rolled back.
   bool is_member_old(const Volume& volume, DiskId member) const;
-  // The restored_term of the last restore before volume.epoch, or 0.
-  uint64_t find_earlier_restored_term(const Volume& volume) const;
-  // There is such a restore, and `disk` reports no promise to the configurations after it.
-  bool predates_earlier_restore(const Volume& volume, DiskId disk) const;
-  // The reports of those disks, unless they are lost or have a view from after that restore.
-  ReportedVolume select_earlier_reports(const ClusterState& state, const Volume& volume) const;
-  // Whether `volume` records a state of such a disk that only another copy of its store has had.
-  bool is_copy_of_other_store(const Volume& volume, DiskId disk) const;
-  // Adds the copy of the non-member `disk`, with the committed history that its own report proves.
-  void add_reported_copy(DiskId disk, Volume& volume) const;
-  // Whether a restore before volume.epoch has continued from an epoch above `epoch`.
-  bool is_epoch_superseded(const Volume& volume, Epoch epoch) const;
-  // The copy on `disk` has a configuration or writes that `volume` does not descend from.
-  bool is_copy_skipped(const Volume& volume, DiskId disk) const;
-  // The disks that have a view of an epoch above `epoch`.
-  std::vector<DiskId> list_later_views(Epoch epoch) const;
   // The disks that could have proposed a successor, and that may be old.
   std::vector<const Disk*> list_restarted_proposers(const ClusterState& state,
                                                     const Volume& volume) const;

@@ -2,6 +2,7 @@
 
 #include "common/name_list.h"
 #include "control/restore/reported_volume.h"
+#include "control/state/state_machine.h"
 #include "rpc/range_codec.h"
 #include "rpc/validation.h"
 
@@ -9,6 +10,10 @@ namespace buddy {
 namespace {
 
 constexpr size_t kMaxListedServerCount = 10;
+// A cluster continues one history, so every refusal of a store from another one ends with this.
+constexpr std::string_view kMissedStoreRemedy =
+    "read the store's volumes in a temporary cluster, as in the runbook's \"Stores that a restore "
+    "has missed\"";
 
 }  // namespace
 
@@ -78,8 +83,9 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
       "servers of the inventory have not registered every store since the restore, "
       "or only a new, former or outdated one, and may have later writes: {}; start them with "
       "their current stores, or pass --lost NAME for each one that is permanently lost, retired "
-      "or new",
-      format_names(missing_names, kMaxListedServerCount));
+      "or new. If an earlier restore has used another copy of a store that is now quarantined, "
+      "repeat the restore with that copy, and {}",
+      format_names(missing_names, kMaxListedServerCount), kMissedStoreRemedy);
 }
 
 bool is_from_before_restore(const proto::Register& registration, uint64_t restored_term) {
@@ -95,9 +101,27 @@ Result<> check_no_skipped_changes(const Disk& disk, const proto::ServerMessage& 
   return make_error(
       ErrorCode::kFailedPrecondition,
       "its store has changes that the restore has not seen, because that used an "
-      "outdated copy at position {}, not {}: keep this store, which may have the only "
-      "copy of acknowledged writes, and repeat the restore with it as in the runbook",
-      disk.restored_position, position);
+      "outdated copy at position {}, not {}: move this store away, because it may have the only "
+      "copy of acknowledged writes, put that copy back, and {}",
+      disk.restored_position, position, kMissedStoreRemedy);
+}
+
+bool is_omitted_from_restore(const ClusterState& state, DiskId id) {
+  const Disk* disk = state.disks.find(id);
+  return state.restored_term != 0 && !state.is_restore_unconfirmed &&
+         (disk == nullptr || (disk->is_lost && disk->incarnation == 0));
+}
+
+Result<> check_no_other_restore(const ClusterState& state, const proto::ServerMessage& message) {
+  const proto::LogPosition& position = message.registration().seen_position();
+  if (!is_omitted_from_restore(state, DiskId{message.heartbeat().disk()}) ||
+      contains_position(state, position)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the restore was confirmed without its store, which has seen term {} of "
+                    "another restore: move this store away, restart the server, and {}",
+                    position.term(), kMissedStoreRemedy);
 }
 
 }  // namespace buddy

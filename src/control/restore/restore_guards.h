@@ -33,4 +33,12 @@ bool is_from_before_restore(const proto::Register& registration, uint64_t restor
 // has continued from an outdated copy of that store, which therefore must not be quarantined.
 Result<> check_no_skipped_changes(const Disk& disk, const proto::ServerMessage& message);
 
+// Whether the last restore was confirmed without the disk, which has not been admitted since. Its
+// terms may be those of an earlier restore that no other server knew of, so they prove no rollback
+// of the log.
+bool is_omitted_from_restore(const ClusterState& state, DiskId id);
+// Fails if `message` registers such a disk with a position that the log lacks. Its epochs may
+// equal those of other configurations in this history.
+Result<> check_no_other_restore(const ClusterState& state, const proto::ServerMessage& message);
+
 }  // namespace buddy

@@ -32,8 +32,4 @@ proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t hi
   return cluster;
 }
 
-uint64_t get_restored_term(VolumeId id) {
-  return to_integer(id) / kVolumeIdsPerTerm;
-}
-
 }  // namespace buddy

@@ -82,7 +82,7 @@ Result<> VolumeConfirmer::check_old_members_retired() const {
     if (!needs_confirmation(id)) continue;
     const Volume volume = get_latest_volume(id);
     for (const DiskId member : {volume.primary, volume.buddy}) {
-      if (!is_store_old(volume, member) || context_.get_disk(member).is_lost) continue;
+      if (!reports.is_member_old(volume, member) || context_.get_disk(member).is_lost) continue;
       return make_error(ErrorCode::kFailedPrecondition,
                         "the outdated store of {} is not recorded as lost yet",
                         describe_disk(context_.state, member));
@@ -127,7 +127,6 @@ bool VolumeConfirmer::needs_confirmation(VolumeId id) const {
 void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport& report) {
   const VolumeId id{report.volume()};
   if (!needs_confirmation(id)) return;
-  promise_terms_[sender.id].insert(get_term(Epoch{report.promise()}));
   if (awaited_disk_ == nullptr && !reports_[id].has_report(sender.id)) awaited_disk_ = &sender;
   reports_[id].add_report(sender.id, report);
   if (!review_timer_->is_started()) review_timer_->start(kReviewInterval);
@@ -154,96 +153,6 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
                       "no server has reported a started copy; if it was deleted after the backup, "
                       "delete it again");
   }
-  if (auto history = find_earlier_history(volume))
-    return confirm_earlier_history(std::move(*history), is_forced);
-  return confirm_configuration(std::move(volume), is_forced, {});
-}
-
-std::optional<VolumeConfirmer::EarlierHistory> VolumeConfirmer::find_earlier_history(
-    const Volume& latest) const {
-  const ReportedVolume& reports = reports_.at(latest.id);
-  if (reports.find_earlier_restored_term(latest) == 0) return std::nullopt;
-  EarlierHistory history{latest, reports.select_earlier_reports(context_.state, latest)};
-  Volume& earlier = history.volume;
-  earlier.epoch = {};
-  earlier.lineage = nullptr;
-  earlier = history.reports.merge_views(earlier);
-  if (!earlier.has_started() || reports.is_epoch_superseded(latest, earlier.epoch))
-    return std::nullopt;
-  bool has_skipped_member = false;
-  for (const DiskId member : {earlier.primary, earlier.buddy}) {
-    // That member has brought its writes into `latest`.
-    if (reports.has_report(member) && !reports.predates_earlier_restore(latest, member))
-      return std::nullopt;
-    has_skipped_member |= reports.is_copy_skipped(latest, member);
-  }
-  // One of the members has proposed a successor, so if neither store shows that, a copy of it did.
-  if (!has_skipped_member &&
-      (!reports.has_report(earlier.primary) || !reports.has_report(earlier.buddy))) {
-    return std::nullopt;
-  }
-  const auto is_usable = [&](const Copy& copy) {
-    return is_copy_usable(latest, copy.disk) && !reports.is_copy_skipped(latest, copy.disk);
-  };
-  const auto is_intact = [&](const Copy& copy) {
-    return history.reports.is_copy_intact(earlier, copy.disk);
-  };
-  const bool has_both_members =
-      is_copy_usable(latest, latest.primary) && is_copy_usable(latest, latest.buddy);
-  if ((is_history_covered(latest, is_usable) && (has_both_members || !has_skipped_member)) ||
-      !is_history_covered(earlier, is_intact)) {
-    return std::nullopt;
-  }
-  return history;
-}
-
-Result<> VolumeConfirmer::confirm_earlier_history(EarlierHistory history, bool is_forced) {
-  const ClusterState& state = context_.state;
-  Volume& volume = history.volume;
-  ReportedVolume& reports = reports_.at(volume.id);
-  const std::vector<DiskId> later_disks = reports.list_later_views(volume.epoch);
-  const bool has_all_reports = awaited_disk_ == nullptr && !state.is_restore_unconfirmed;
-  if (!is_forced || !has_all_reports) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "an earlier restore has continued it without the present stores of {} and {}; {}",
-        describe_disk(state, volume.primary), describe_disk(state, volume.buddy),
-        has_all_reports
-            ? "pass --force to continue from these stores and give up the writes since that "
-              "restore, or repeat the restore with the stores that it used"
-            : fmt::format("start every server, and {}", kRestoreRemedy));
-  }
-  boost::remove_erase_if(volume.copies, [&](const Copy& copy) {
-    return std::ranges::count(later_disks, copy.disk) > 0;
-  });
-  // A retry needs all reports again.
-  std::swap(reports, history.reports);
-  Result<> result = confirm_configuration(std::move(volume), is_forced, later_disks);
-  std::swap(reports, history.reports);
-  return result;
-}
-
-void VolumeConfirmer::replace_other_stores(const Volume& reported, Volume& volume,
-                                           std::vector<DiskId>& skipped_disks) const {
-  const ReportedVolume& reports = reports_.at(volume.id);
-  for (const Copy& copy : reported.copies) {
-    if (!reports.is_copy_of_other_store(reported, copy.disk) || old_disks_.contains(copy.disk))
-      continue;
-    // A live member would quarantine its store on receiving a view of an epoch that it lacks.
-    if (volume.is_member(copy.disk))
-      (copy.disk == volume.primary ? volume.primary : volume.buddy) =
-          DiskId{~to_integer(copy.disk)};
-    if (reports.is_copy_skipped(reported, copy.disk)) {
-      if (reported.is_member(copy.disk)) skipped_disks.push_back(copy.disk);
-    } else if (!context_.get_disk(copy.disk).is_lost &&
-               !is_history_covered(volume, [](const Copy&) { return true; })) {
-      reports.add_reported_copy(copy.disk, volume);
-    }
-  }
-}
-
-Result<> VolumeConfirmer::confirm_configuration(Volume volume, bool is_forced,
-                                                std::vector<DiskId> skipped_disks) {
   const ClusterState& state = context_.state;
   const ReportedVolume& reports = reports_.at(volume.id);
   const bool is_inferred =
@@ -283,12 +192,11 @@ Result<> VolumeConfirmer::confirm_configuration(Volume volume, bool is_forced,
 
   retire_old_members(volume);
   const Volume reported = volume;
-  std::ranges::copy(reports.list_skipped_disks(volume), std::back_inserter(skipped_disks));
+  std::vector<DiskId> skipped_disks = reports.list_skipped_disks(volume);
   skipped_disks.insert(skipped_disks.end(), longer_logs.begin(), longer_logs.end());
   boost::remove_erase_if(volume.copies, [&](const Copy& copy) {
     return !is_copy_usable(reported, copy.disk) || std::ranges::count(skipped_disks, copy.disk) > 0;
   });
-  replace_other_stores(reported, volume, skipped_disks);
   if (!is_history_covered(volume, [](const Copy&) { return true; }) ||
       (volume.find_copy(volume.primary) == nullptr && volume.find_copy(volume.buddy) == nullptr)) {
     return make_error(
@@ -359,7 +267,7 @@ void VolumeConfirmer::keep_skipped_copy(VolumeId id, const Disk& disk) {
 bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
   const ReportedVolume& reports = reports_.at(volume.id);
   return reports.is_copy_intact(volume, disk) && !context_.get_disk(disk).is_lost &&
-         !old_disks_.contains(disk) && !reports.is_copy_of_other_store(volume, disk);
+         !old_disks_.contains(disk);
 }
 
 void VolumeConfirmer::keep_absent_copies(const Volume& reported, Volume& volume) const {
@@ -478,19 +386,10 @@ const Disk* VolumeConfirmer::query_missing_reports() {
   return queried_disk;
 }
 
-bool VolumeConfirmer::is_store_old(const Volume& volume, DiskId member) const {
-  const ReportedVolume& reports = reports_.at(volume.id);
-  if (!reports.is_member_old(volume, member)) return false;
-  if (!reports.predates_earlier_restore(volume, member)) return true;
-  // Another volume may show that the earlier restore has used this store.
-  const std::set<uint64_t>& terms = promise_terms_.at(member);
-  const auto term = terms.upper_bound(reports.find_earlier_restored_term(volume));
-  return term != terms.end() && *term <= get_term(volume.epoch);
-}
-
 void VolumeConfirmer::retire_old_members(const Volume& volume) {
   for (const DiskId member : {volume.primary, volume.buddy}) {
-    if (!is_store_old(volume, member) && !old_disks_.contains(member)) continue;
+    if (!reports_.at(volume.id).is_member_old(volume, member) && !old_disks_.contains(member))
+      continue;
     const Disk& disk = context_.get_disk(member);
     // A disk that has missed its retirement registers again.
     const bool is_retired = disk.is_lost || context_.has_pending_change(disk);

@@ -45,26 +45,10 @@ class VolumeConfirmer {
   }
 
  private:
-  // A volume's configuration from before an earlier restore, and the reports that predate that.
-  struct EarlierHistory {
-    Volume volume;
-    ReportedVolume reports;
-  };
-
   bool needs_confirmation(VolumeId id) const;
   void handle_report(const Disk& sender, const proto::CopyReport& report);
   Volume get_latest_volume(VolumeId id) const;
   Result<> try_confirmation(Volume volume, bool is_forced);
-  // The history to which a forced confirmation returns, if `latest` lacks a member and writes of
-  // that history, or lacks a part of its own.
-  std::optional<EarlierHistory> find_earlier_history(const Volume& latest) const;
-  Result<> confirm_earlier_history(EarlierHistory history, bool is_forced);
-  // Keeps the copies on `skipped_disks` as diverged, in addition to those that the reports show.
-  Result<> confirm_configuration(Volume volume, bool is_forced, std::vector<DiskId> skipped_disks);
-  // Gives `volume` a lost placeholder for each member of `reported` that was another copy of a
-  // present store. Keeps the present store's copy only if the history needs it.
-  void replace_other_stores(const Volume& reported, Volume& volume,
-                            std::vector<DiskId>& skipped_disks) const;
   // Keeps the copy from use and release, and has CopyVerifier report it as diverged.
   void keep_skipped_copy(VolumeId id, const Disk& disk);
   // Queues the watermark limits that the views have for copies without a record in `volume`.
@@ -82,9 +66,6 @@ class VolumeConfirmer {
   void review_volumes();
   // Returns a disk whose report is missing, or null.
   const Disk* query_missing_reports();
-  // Whether `member` lacks volume.epoch because of a rollback, and not possibly because an earlier
-  // restore has used an outdated copy of its store.
-  bool is_store_old(const Volume& volume, DiskId member) const;
   void retire_old_members(const Volume& volume);
   void record_unconfirmed_volume(Volume volume);
   // False while the name that the volume needs is not yet free.
@@ -105,8 +86,6 @@ class VolumeConfirmer {
   const Disk* awaited_disk_ = nullptr;
   // Those that this leader has retired because a report showed them to be rolled back.
   std::set<DiskId> old_disks_;
-  // The terms of the promises that each disk has reported.
-  std::map<DiskId, std::set<uint64_t>> promise_terms_;
   std::unique_ptr<Timer> review_timer_;
 };
 
