@@ -16,3 +16,25 @@ generation identifier reaches a process only after etcd has resumed, and not on 
 
 **Tests.** `test_log_of_a_member_with_old_memory_is_refused`, and the expected failure
 `test_log_of_a_member_with_old_memory_is_refused_without_servers`.
+
+## Commands and names wait for a verified log
+
+The test without servers now passes. `LogVerifier` holds commands and names, and failovers continue.
+
+**The proposal** was to wait, after a takeover, until half of the servers have reported their position. Checking it found four gaps:
+
+| gap | change |
+| --- | --- |
+| A quorum proves something only if it intersects the servers that saw the record. A server learned positions only from messages that it was sent, so after a resize only the two members were witnesses, and any half without them passed. `IdleServersRevealTheRollback` shows that | The announcement that each connection gets every second carries the log's index. Servers keep it in memory, and store it with their next save, so idle disks stay idle |
+| An image of the leader resumes in its old term, without a takeover | The rule is evaluated for each answer, from the present connections, and keeps no state per term |
+| Servers alone would block every command in an outage of most servers, including the removal that ends it | All controllers together also suffice. `confirm-names --all` is the operator's way out |
+| A first draft let standbys report the term that they had verified. Both histories can have that term | They report their position, with its nonce |
+
+**Rejected on paper.**
+
+- Acknowledging a command only once most servers have stored its position. That closes the last 1.2 s, but costs about 1,000 synchronous
+  writes per command among 2,000 servers. With two servers, one of the two quorums must be both.
+- Holding failovers too. It would turn a loss that needs a memory snapshot into a stall in every outage of a controller and most servers.
+
+**Cost.** With a controller and more than half of the disks absent, opens and commands wait. With half or fewer, they wait only for the
+registrations that follow any takeover. docs/limits.md has what remains, with the proof.

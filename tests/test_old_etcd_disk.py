@@ -8,7 +8,6 @@ from pathlib import Path
 from control_plane import confirm_restore
 from etcd_members import CONTROLLERS, get_etcd_command, read_log, run_without_launcher
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 from partitions import start_partitionable_cluster
 from verified_load import create_volumes
@@ -146,17 +145,13 @@ def test_log_of_a_member_with_old_memory_is_refused(create_cluster):
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 
-@known_bug("no reachable process has seen the records that the resumed member has lost")
 def test_log_of_a_member_with_old_memory_is_refused_without_servers(create_cluster):
     cluster = create_cluster("--servers", 2)
-
-    def try_list_volumes():
-        result = cluster.run("volume", "list", check=False)
-        return result if result.returncode == 0 or "restore a backup" in result.stderr else None
-
     with resume_member_from_old_image(cluster, are_servers_absent=True):
-        result = wait_until(try_list_volumes, "a controller serves or refuses the log")
+        wait_until(lambda: cluster.run("server-admin", "list", check=False).returncode == 0,
+                   "a controller leads")
+        for command in (["volume", "list"], ["volume", "create", "disk", "--size", "1M"],
+                        ["control", "backup", cluster.directory / "control.backup"]):
+            assert "the control log is unverified" in cluster.run_failing(*command)
         cluster.resume(*cluster.get_processes("server"))
         wait_for_refusal(cluster)
-    with check_known_bug():
-        assert result.returncode != 0 or "disk" in result.stdout

@@ -31,6 +31,7 @@ class ConnectionTable {
   // A connection that `is_deferred` accepts learns of it with its next message or announcement.
   void set_leadership(bool is_leader, uint64_t term,
                       const std::function<bool(ConnectionId)>& is_deferred);
+  void set_log_index(uint64_t index) { leadership_.set_log_index(index); }
   void set_log_error(std::string error) { leadership_.set_log_error(std::move(error)); }
   // Why a peer was refused for its protocol version in the last seconds, or "".
   std::string get_version_refusal() const;

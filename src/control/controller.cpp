@@ -81,6 +81,7 @@ class ControllerProcess final : public Controller {
 
   void handle_state_change(const StateChanges* changes) {
     monitor_.handle_state_change(changes);
+    connections_.set_log_index(get_state().log_index);
     if (changes == nullptr) presence_.handle_replaced_state();
     if (changes == nullptr || changes->are_keys_changed)
       connections_.enforce_keys(get_state().keys);
@@ -140,14 +141,15 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kStandbyRouteRequest &&
                frame.decode_message(route_request) && is_within_limits(route_request)) {
       answer_standby_request(connection, route_request);
-    } else if (frame.type == FrameType::kLeadership && has_right(peer, Right::kActAsController) &&
-               frame.decode_message(leadership)) {
-      log_.record_leader_heartbeat(leadership.term());
+    } else if (frame.type == FrameType::kLeadership && frame.decode_message(leadership) &&
+               (has_right(peer, Right::kActAsController) || !leadership.is_leader())) {
+      leadership.is_leader() ? log_.record_leader_heartbeat(leadership.term())
+                             : log_.record_client_term(leadership.followed_term());
     } else if (frame.type == FrameType::kRevocations && has_right(peer, Right::kActAsServer) &&
                frame.decode_message(revocations)) {
       if (leader_) leader_->handle_revocations(revocations);
     } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
-      processes_.handle_report(connection, peer, std::move(*report.mutable_process()));
+      processes_.handle_report(connection, peer, std::move(report));
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
       if (const Result<> result = check_right(peer, get_required_right(admin_request)); !result) {
         log_event(LogLevel::kWarning, "request_denied", "error=\"{}\"", result.error().message);

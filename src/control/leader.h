@@ -44,6 +44,7 @@ class Leader {
 
   LeaderContext context_;
   ServerSessions sessions_;
+  LogVerifier log_verifier_;
   Placement placement_;
   Registrar registrar_;
   DamageRecorder damage_{context_, sessions_};

@@ -35,6 +35,7 @@ class LeaderFollower final : public ControllerConnection {
 
   bool has_session() const override { return session_ != nullptr; }
   uint64_t get_term() const override { return term_; }
+  uint64_t get_log_index() const override { return log_index_; }
   MonotonicTime get_last_receive_time() const override {
     return has_session() ? session_->channel->get_last_receive_time() : MonotonicTime::min();
   }
@@ -151,7 +152,21 @@ class LeaderFollower final : public ControllerConnection {
     link.log_error = leadership.log_error();
     if (leadership.has_revocations() && handlers->on_revocations)
       handlers->on_revocations(leadership.revocations());
+    if (leadership.is_leader() && leadership.term() < term_) refuse_leader(link, leadership.term());
     if (update_session(link, leadership)) handlers->on_session_started();
+  }
+
+  // The leader is deposed, or belongs to a restore, which then continues above `term_`.
+  void refuse_leader(Link& link, uint64_t term) {
+    proto::Leadership reply;
+    reply.set_followed_term(term_);
+    send_message(link, FrameType::kLeadership, reply);
+    if (has_session()) return;
+    link.log_error = fmt::format(
+        "{} leads term {}, but this process has followed term {}: if a restore was confirmed "
+        "without this process, restart it",
+        link.address, term, term_);
+    log_event(LogLevel::kWarning, "leader_ignored", "reason=\"{}\"", link.log_error);
   }
 
   // Returns whether a session began.
@@ -160,6 +175,7 @@ class LeaderFollower final : public ControllerConnection {
       if (session_ == &link) session_ = nullptr;
       return false;
     }
+    log_index_ = leadership.log_index();
     if (has_session() && leadership.term() == term_) return false;
     session_ = &link;
     term_ = leadership.term();
@@ -172,6 +188,7 @@ class LeaderFollower final : public ControllerConnection {
   std::vector<Link> links_;  // Never resized.
   Link* session_ = nullptr;
   uint64_t term_ = 0;
+  uint64_t log_index_ = 0;
 };
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace buddy {
 // Keeps a channel to every controller, so that a failover needs no new connection, and follows the
 // one that claims leadership with the highest term. A controller sends Leadership on a new channel,
 // on every change and once a second; a channel that is silent for 3 s is reopened. Attempts back
-// off with jitter up to 1 s.
+// off with jitter up to 1 s. A claim to a lower term is answered with the followed term.
 //
 // A session is one term on one channel. Only subscriptions outlast it, until the channel closes.
 class ControllerConnection {
@@ -36,6 +36,8 @@ class ControllerConnection {
   virtual bool has_session() const = 0;
   // The current session's term. Terms never decrease.
   virtual uint64_t get_term() const = 0;
+  // The last log index that the leader of get_term() has announced, or 0.
+  virtual uint64_t get_log_index() const = 0;
   // Of the current session, or MonotonicTime::min() without one.
   virtual MonotonicTime get_last_receive_time() const = 0;
   // Why there is no session, for error messages.

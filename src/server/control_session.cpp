@@ -52,6 +52,7 @@ void ControlSession::expedite_batch() {
 }
 
 void ControlSession::send_heartbeat() {
+  remember_announced_index();
   proto::ServerMessage message;
   fill_heartbeat(*message.mutable_heartbeat());
   connection_->send_to_leader(FrameType::kServerMessage, message);
@@ -176,6 +177,17 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
   if (is_position_saved_) return;
   if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
   if (is_decisive || runtime_.get_time() >= next_save_time_) save_record();
+}
+
+// An idle server gets no message with a position, and could then not reveal a rollback of the log.
+void ControlSession::remember_announced_index() {
+  if (get_session() == 0 || connection_->get_term() != record_.term ||
+      connection_->get_log_index() <= record_.index ||
+      is_bug_seeded("idle_server_learns_no_position")) {
+    return;
+  }
+  record_.index = connection_->get_log_index();
+  is_position_saved_ = false;
 }
 
 proto::LogPosition ControlSession::get_seen_position() const {

@@ -79,6 +79,7 @@ class ControlSession {
   void handle_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
   void remember_position(const proto::ControllerMessage& message);
+  void remember_announced_index();
   proto::LogPosition get_seen_position() const;
   void save_record();
 

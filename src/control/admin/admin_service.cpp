@@ -3,6 +3,7 @@
 #include "control/admin/audit_log.h"
 #include "control/admin/key_service.h"
 #include "control/admin/request_ticket.h"
+#include "rpc/timing.h"
 
 namespace buddy {
 namespace {
@@ -14,15 +15,28 @@ constexpr size_t kCallOverheadBytes = 4 * kKiB;
 constexpr size_t kMaxQueuedRecordCount = 2;
 constexpr Duration kRetryInterval = 5ms;
 
+bool is_log_trusted_by(const Request& request) {
+  return request.confirm_restore().names().is_all();
+}
+
+// The exceptions show an outage, let failovers continue, or end the wait of the other requests.
+bool needs_verified_log(const Request& request) {
+  return !request.has_get_status() && !request.has_list_servers() &&
+         !request.has_list_waiting_disks() && !request.has_vouch_for_disks() &&
+         !is_log_trusted_by(request);
+}
+
 }  // namespace
 
 AdminService::AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
-                           LineageService& lineages, QueryService& queries)
+                           LineageService& lineages, QueryService& queries,
+                           LogVerifier& log_verifier)
     : context_(context),
       changes_(changes),
       creator_(creator),
       lineages_(lineages),
       queries_(queries),
+      log_verifier_(log_verifier),
       backups_(context.log, context.connections),
       timer_(context.runtime.create_timer([this] { execute_waiting_calls(); })) {}
 
@@ -35,7 +49,8 @@ void AdminService::handle_request(ConnectionId connection, Request request) {
                    waiting_calls_.size()));
   }
   waiting_bytes_ += size_bytes;
-  waiting_calls_.push_back({connection, std::move(request), size_bytes});
+  waiting_calls_.push_back(
+      {connection, std::move(request), size_bytes, context_.runtime.get_time()});
   timer_->start(0s);
 }
 
@@ -46,9 +61,17 @@ void AdminService::handle_closed_connection(ConnectionId connection) {
 
 void AdminService::execute_waiting_calls() {
   if (context_.log.is_leadership_confirmed()) {
-    waiting_calls_.remove_if([this](const Call& call) {
-      if (must_wait(call.request)) return false;
-      if (const Result<> result = execute_call(call); !result) send_result(call, result);
+    const Result<> verification = log_verifier_.check_log();
+    const MonotonicTime now = context_.runtime.get_time();
+    waiting_calls_.remove_if([&](const Call& call) {
+      const bool is_blocked = !verification && needs_verified_log(call.request);
+      // A change with a ticket may have been applied, or may still be, so it cannot be refused.
+      if (is_blocked ? call.request.has_ticket() || now < call.arrival_time + kReconnectTimeout
+                     : must_wait(call.request)) {
+        return false;
+      }
+      const Result<> result = is_blocked ? verification : execute_call(call);
+      if (!result) send_result(call, result);
       waiting_bytes_ -= call.size_bytes;
       return true;
     });
@@ -110,6 +133,7 @@ Result<> AdminService::execute_change(const Call& call) {
     send_change_reply(call);
   } else {
     RETURN_IF_ERROR(check_ticket(context_.state, request));
+    if (is_log_trusted_by(request)) log_verifier_.trust_log();
     const Result<> result = changes_.queue_change(request);
     log_admin_change(request, result);
     if (!result) context_.queue.add_entry(make_refusal_entry(request, result.error()));

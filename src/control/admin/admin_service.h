@@ -5,7 +5,7 @@
 // A request waits while the leadership is unconfirmed, so that a deposed leader gives no stale
 // answer, and while the log queue is long, so that commits never wait behind bulk creation. A
 // change also waits for queued changes of the same object, so that it is checked against the state
-// to which it will apply.
+// to which it will apply. Most requests also wait for LogVerifier.
 
 #include <list>
 #include <memory>
@@ -21,7 +21,7 @@ namespace buddy {
 class AdminService {
  public:
   AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
-               LineageService& lineages, QueryService& queries);
+               LineageService& lineages, QueryService& queries, LogVerifier& log_verifier);
 
   void handle_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
@@ -31,6 +31,7 @@ class AdminService {
     ConnectionId connection{};
     proto::AdminRequest request;
     size_t size_bytes = 0;
+    MonotonicTime arrival_time;
   };
 
   void execute_waiting_calls();
@@ -50,6 +51,7 @@ class AdminService {
   VolumeCreator& creator_;
   LineageService& lineages_;
   QueryService& queries_;
+  LogVerifier& log_verifier_;
   BackupSender backups_;
   std::list<Call> waiting_calls_;
   size_t waiting_bytes_ = 0;

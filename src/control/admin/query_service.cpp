@@ -373,6 +373,8 @@ proto::ClusterStatus QueryService::get_status() {
     *status.mutable_control() = leader_->context.counts;
     leader_->traffic.describe_traffic(now, status);
     describe_refusals(leader_->registrar, status);
+    if (const Result<> result = leader_->log_verifier.check_log(); !result)
+      add_finding(status, proto::VERDICT_CRITICAL, "log_unverified", result.error().message);
     leader_->planner.describe_recovery(status);
     describe_quarantined_space(state_, monitor_, status);
     describe_file_system_space(state_, monitor_, status);

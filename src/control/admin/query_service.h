@@ -6,6 +6,7 @@
 #include "control/admin/volume_health.h"
 #include "control/leader_context.h"
 #include "control/membership/fleet_statistics.h"
+#include "control/membership/log_verifier.h"
 #include "control/membership/process_registry.h"
 #include "control/membership/registrar.h"
 #include "control/membership/volume_statistics.h"
@@ -30,6 +31,7 @@ class QueryService {
     const FleetStatistics& traffic;
     const VolumeStatistics& volumes;
     RecoveryPlanner& planner;
+    const LogVerifier& log_verifier;
   };
 
   struct Sources {

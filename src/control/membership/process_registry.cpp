@@ -67,6 +67,7 @@ void ProcessRegistry::send_report() {
   self.set_reachable_disk_count(log_.summarize_heartbeats().own_disk_count);
   self.set_reachable_gateway_count(static_cast<uint32_t>(std::ranges::count_if(
       gateways_, [this](const auto& entry) { return is_connected(entry.second); })));
+  *own_report_.mutable_seen_position() = log_.get_seen_position();
   send_to_peers(FrameType::kProcessReport, own_report_);
   track_missing_peers();
 
@@ -85,11 +86,13 @@ void ProcessRegistry::send_report() {
 }
 
 void ProcessRegistry::handle_report(ConnectionId connection, const Principal& peer,
-                                    proto::ProcessStatus process) {
+                                    proto::ProcessReport report) {
   const MonotonicTime now = runtime_.get_time();
+  proto::ProcessStatus& process = *report.mutable_process();
   if (process.role() == "controller" && has_right(peer, Right::kActAsController)) {
     const auto entry = controllers_.find(process.address());
-    if (entry != controllers_.end()) entry->second = {std::move(process), connection, now};
+    if (entry != controllers_.end())
+      entry->second = {std::move(process), connection, now, report.seen_position()};
     return;
   }
   if (!validate_name("name", process.name()) || !validate_name("version", process.version()) ||
@@ -196,6 +199,14 @@ void ProcessRegistry::describe_control_plane(proto::ClusterStatus& status) const
 void ProcessRegistry::describe_processes(proto::ClusterStatus& status) const {
   describe_control_plane(status);
   for (const auto& [name, entry] : gateways_) *status.add_processes() = describe_entry(entry);
+}
+
+bool ProcessRegistry::have_all_controllers_verified() const {
+  return std::ranges::all_of(controllers_, [this](const auto& entry) {
+    const proto::LogPosition& position = entry.second.seen_position;
+    return is_connected(entry.second) && position.term() != 0 &&
+           contains_position(log_.get_state(), position);
+  });
 }
 
 bool ProcessRegistry::has_library_client() const {

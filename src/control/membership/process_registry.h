@@ -14,13 +14,13 @@ inline constexpr const char* kRolledBackLogError =
     "the control log lacks records that were seen earlier: restore a backup";
 
 // Which controllers, etcd members and gateways are up, as this controller sees it. None of it is
-// durable, and no decision depends on it.
+// durable, and only LogVerifier decides by it.
 class ProcessRegistry {
  public:
   ProcessRegistry(Runtime& runtime, const ControllerOptions& options, const ReplicatedLog& log,
                   ConnectionTable& connections);
 
-  void handle_report(ConnectionId connection, const Principal& peer, proto::ProcessStatus process);
+  void handle_report(ConnectionId connection, const Principal& peer, proto::ProcessReport report);
   // The connection belongs to a gateway or to a program that uses the client library.
   void handle_route_request(ConnectionId connection) { client_connections_.insert(connection); }
   void handle_closed_connection(ConnectionId connection);
@@ -30,12 +30,15 @@ class ProcessRegistry {
   void describe_processes(proto::ClusterStatus& status) const;
   bool are_processes_known() const { return options_.are_processes_known; }
   bool has_library_client() const;
+  // Whether each other controller is connected, and has reported a position that this log has.
+  bool have_all_controllers_verified() const;
 
  private:
   struct Entry {
     proto::ProcessStatus process;
     ConnectionId connection{};  // 0 once it has closed.
     MonotonicTime report_time;
+    proto::LogPosition seen_position;  // Of a controller.
   };
 
   bool is_connected(const Entry& entry) const;

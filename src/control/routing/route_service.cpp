@@ -55,9 +55,11 @@ proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& sta
   return update;
 }
 
-RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions)
+RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions,
+                           const LogVerifier& log_verifier)
     : context_(context),
       subscriptions_(subscriptions),
+      log_verifier_(log_verifier),
       lookup_timer_(context.runtime.create_timer([this] { answer_deferred_lookups(); })) {
   for (const auto& [connection, subscriber] : subscriptions.get_subscribers()) {
     context.work.push_task(WorkClass::kBackground,
@@ -87,7 +89,10 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   add_routes(session, ids);
   for (const uint64_t id : request.contested_volumes())
     push_route(VolumeId{id}, WorkClass::kRoutes);
-  if (request.has_list_names_after()) add_name_page(session, request.list_names_after());
+  if (request.has_list_names_after()) {
+    session.requested_page = request.list_names_after();
+    log_verifier_.check_log() ? add_requested_page(session) : schedule_deferred_lookups();
+  }
   // Each reply is then bounded by its request, and holds at most one page of names.
   flush_outbox(session);
 }
@@ -97,20 +102,20 @@ void RouteService::answer_lookups(ConnectionId connection,
   const auto session_entry = sessions_.find(connection);
   if (session_entry == sessions_.end()) return;
   Session& session = session_entry->second;
+  const bool is_log_verified = log_verifier_.check_log().has_value();
   for (const std::string& name : names) {
-    if (is_name_established(context_.state, name)) {
+    if (is_log_verified && is_name_established(context_.state, name)) {
       answer_lookup(session, name);
       continue;
     }
     ++session.deferred_lookups[name];
-    if (!lookup_timer_->is_started()) lookup_timer_->start(kDeferredLookupInterval);
+    schedule_deferred_lookups();
   }
   flush_outbox(session);
   // A client repeats only the lookups that have not timed out.
   if (session.deferred_lookups.size() > kMaxDeferredNamesPerSession) {
-    context_.connections.close(connection,
-                               fmt::format("more than {} names await the confirmation of a restore",
-                                           kMaxDeferredNamesPerSession));
+    context_.connections.close(
+        connection, fmt::format("more than {} names await an answer", kMaxDeferredNamesPerSession));
   }
 }
 
@@ -135,8 +140,14 @@ void RouteService::answer_lookup(Session& session, const std::string& name) {
   add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
 }
 
+void RouteService::schedule_deferred_lookups() {
+  if (!lookup_timer_->is_started()) lookup_timer_->start(kDeferredLookupInterval);
+}
+
 void RouteService::answer_deferred_lookups() {
+  if (!log_verifier_.check_log()) return schedule_deferred_lookups();
   for (auto& [connection, session] : sessions_) {
+    add_requested_page(session);
     auto& lookups = session.deferred_lookups;
     for (auto lookup = lookups.begin(); lookup != lookups.end();) {
       if (!is_name_established(context_.state, lookup->first)) {
@@ -147,7 +158,7 @@ void RouteService::answer_deferred_lookups() {
       lookup = lookups.erase(lookup);
     }
     flush_outbox(session);
-    if (!lookups.empty()) lookup_timer_->start(kDeferredLookupInterval);
+    if (!lookups.empty()) schedule_deferred_lookups();
   }
 }
 
@@ -230,10 +241,12 @@ void RouteService::add_route(Session& session, const Volume& volume, bool includ
   if (includes_name) route.set_name(volume.name);
 }
 
-void RouteService::add_name_page(Session& session, const std::string& after_name) {
+void RouteService::add_requested_page(Session& session) {
+  const std::optional<std::string> after_name = std::exchange(session.requested_page, {});
+  if (!after_name) return;
   const auto& volume_ids = context_.state.volume_ids;
   proto::NamePage& page = *get_outbox(session).mutable_name_page();
-  for (auto entry = volume_ids.upper_bound(after_name);
+  for (auto entry = volume_ids.upper_bound(*after_name);
        entry != volume_ids.end() && page.names_size() < kNamePageSize; ++entry) {
     page.add_names(entry->first);
   }

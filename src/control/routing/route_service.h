@@ -6,6 +6,7 @@
 
 #include "control/leader_context.h"
 #include "control/membership/address_tracker.h"
+#include "control/membership/log_verifier.h"
 #include "control/routing/subscription_table.h"
 
 namespace buddy {
@@ -19,7 +20,8 @@ proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& sta
 class RouteService {
  public:
   // Repeats every subscribed route in the background, since the last leader may not have sent it.
-  RouteService(LeaderContext& context, SubscriptionTable& subscriptions);
+  RouteService(LeaderContext& context, SubscriptionTable& subscriptions,
+               const LogVerifier& log_verifier);
 
   // `subscriptions` has recorded `request`.
   void handle_request(ConnectionId connection, const proto::RouteRequest& request);
@@ -36,15 +38,18 @@ class RouteService {
     std::vector<VolumeId> changed_volumes;
     // Of the most urgent task that will send those.
     std::optional<WorkClass> work_class;
-    // How often each name has been looked up without an answer, because a restore has not yet
-    // established its volume.
+    // How often each name has been looked up without an answer, because the log is unverified or a
+    // restore has not yet established its volume.
     std::map<std::string, size_t> deferred_lookups;
+    // The list_names_after of a request that has no answer yet.
+    std::optional<std::string> requested_page;
   };
 
   Session& get_session(ConnectionId connection);
   void answer_lookups(ConnectionId connection,
                       const google::protobuf::RepeatedPtrField<std::string>& names);
   void answer_lookup(Session& session, const std::string& name);
+  void schedule_deferred_lookups();
   void answer_deferred_lookups();
   size_t send_all_routes(ConnectionId connection);
   size_t send_changed_routes(ConnectionId connection);
@@ -53,10 +58,11 @@ class RouteService {
   void flush_outbox(Session& session);
   void add_routes(Session& session, const std::vector<VolumeId>& ids);
   void add_route(Session& session, const Volume& volume, bool includes_name);
-  void add_name_page(Session& session, const std::string& after_name);
+  void add_requested_page(Session& session);
 
   LeaderContext& context_;
   SubscriptionTable& subscriptions_;
+  const LogVerifier& log_verifier_;
   boost::unordered_flat_map<ConnectionId, Session> sessions_;
   // Reused, so that filling it allocates nothing.
   proto::RouteUpdate outbox_;

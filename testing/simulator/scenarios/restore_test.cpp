@@ -969,6 +969,79 @@ TEST_F(RestoreScenarioTest, SecondRestoreOfOneBackupReusesNoTermOrVolumeIdentifi
   expect_convergence();
 }
 
+// The first restore has used terms that the second one would otherwise use again.
+class RepeatedRestoreTest : public RestoreScenarioTest {
+ protected:
+  // Restores the backup, and afterwards gives both members their earlier disks.
+  void restore_and_roll_back(const std::function<void()>& after_restore) {
+    start_with_backup(make_options(900, 2));
+    lose_all_power();
+    const auto primary_files = old_primary->get_host().get_disk().take_snapshot();
+    const auto buddy_files = old_buddy->get_host().get_disk().take_snapshot();
+    restore_backup();
+    for (int count = 0; count < 3; ++count) {
+      SimulatedController& leader = *cluster->find_leader();
+      leader.kill();
+      leader.start();
+      cluster->run_for(3s);
+    }
+    after_restore();
+    for (SimulatedController& controller : cluster->get_controllers()) controller.lose_power();
+    cluster->roll_back_server(*old_primary, primary_files);
+    cluster->roll_back_server(*old_buddy, buddy_files);
+  }
+};
+
+TEST_F(RepeatedRestoreTest, RestoreContinuesAboveATermThatOnlyAClientHasSeen) {
+  uint64_t first_term = 0;
+  restore_and_roll_back([&] {
+    get_client().start();
+    cluster->run_for(2s);
+    first_term = cluster->get_state().term;
+  });
+  restore_backup();
+  EXPECT_GT(cluster->get_state().restored_term, first_term);
+  EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+TEST_F(RestoreScenarioTest, SecondRestoreQuarantinesAStoreFromBeforeTheFirst) {
+  start_with_backup();
+  const auto old_files = old_buddy->get_host().get_disk().take_snapshot();
+  const DiskId old_disk = cluster->get_volume(volume).buddy;
+  lose_all_power();
+  restore_backup();
+  expect_convergence();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  lose_all_power();
+  cluster->roll_back_server(*old_buddy, old_files);
+  restore_backup();
+  EXPECT_TRUE(cluster->get_state().disks.find(old_disk)->is_lost);
+  EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
+  expect_convergence();
+}
+
+TEST_F(RepeatedRestoreTest, OmittedServerOfAnEarlierRestoreStopsNoController) {
+  SimulatedServer* added = nullptr;
+  restore_and_roll_back([&] {
+    added = &cluster->add_server();
+    cluster->run_for(2s);
+    cluster->crash_server(*added);
+  });
+  restore_backup(added);
+  ASSERT_EQ(confirm_restore(), "");
+  const uint64_t term = cluster->get_state().term;
+  added->start();
+  cluster->run_for(kReportDelay);
+  ASSERT_NE(cluster->find_leader(), nullptr);
+  EXPECT_EQ(cluster->get_state().term, term);
+  EXPECT_THAT(get_finding("server_refused"), HasSubstr("another restore"));
+  get_client().start();
+  EXPECT_TRUE(cluster->read_written_blocks(volume));
+
+  cluster->wipe_server(*added);
+  expect_convergence();
+}
+
 // Servers fail and return under load, and then lose power one after another, or keep running.
 TEST_F(RestoreScenarioTest, RecoversEveryVolumeAfterRandomFaults) {
   const char* seed_count = std::getenv("BUDDY_RESTORE_SEED_COUNT");

@@ -1,0 +1,34 @@
+#pragma once
+
+// Decides whether the leader may answer commands and names from its log.
+//
+// An etcd member that resumes from an old memory image can form a majority with a lagging member,
+// whose log lacks committed records. Only a process that has seen one of them can reveal that. All
+// controllers together have seen every record, and each connected server learns of the log's end
+// every second. So answers need every controller, or half of the disks, to be connected and to have
+// found their position in this log. Failovers do not wait for that.
+
+#include "control/membership/process_registry.h"
+#include "control/membership/server_sessions.h"
+
+namespace buddy {
+
+class LogVerifier {
+ public:
+  LogVerifier(const LeaderContext& context, const ServerSessions& sessions,
+              const ProcessRegistry& processes)
+      : context_(context), sessions_(sessions), processes_(processes) {}
+
+  // Fails with the remedy while too few processes have verified the log.
+  Result<> check_log() const;
+  // An operator states that the log is current. That holds for the rest of the term.
+  void trust_log();
+
+ private:
+  const LeaderContext& context_;
+  const ServerSessions& sessions_;
+  const ProcessRegistry& processes_;
+  bool is_trusted_ = false;
+};
+
+}  // namespace buddy
