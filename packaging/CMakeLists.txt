@@ -2,6 +2,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS buddy buddy-simulator)
+install(PROGRAMS buddy-rolling-restart TYPE BIN)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(PROGRAMS systemd/buddy-mount-generator DESTINATION lib/systemd/system-generators)
 install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)

@@ -1,4 +1,4 @@
-// buddy cluster up, ps, start, stop and down.
+// buddy cluster up, ps, start, stop, restart and down.
 
 #include <sys/un.h>
 
@@ -6,6 +6,7 @@
 
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/readiness.h"
+#include "cli/cluster/rolling_restart.h"
 #include "command_line/command.h"
 #include "command_line/output.h"
 #include "common/quantities.h"
@@ -220,6 +221,37 @@ class StopCommand : public ClusterCommand {
   Duration timeout_ = 30s;
 };
 
+class RestartCommand : public ClusterCommand {
+  void declare_options(OptionList& options) override {
+    ClusterCommand::declare_options(options);
+    options.add_path("--executable", executable_, "The release to start [default: this one]");
+    options.add_flag("--skip-gateways", restart_.skips_gateways,
+                     "Leave the gateways running, because a restart closes their connections");
+    options.add_duration("--timeout", restart_.timeout,
+                         "How long to wait until processes may stop, and until they have joined");
+  }
+
+  Result<> run_on(const LocalCluster& opened, const GlobalOptions& global) override {
+    LocalCluster cluster = opened;
+    if (std::ranges::none_of(cluster.get_all_processes(), [&](const auto* process) {
+          return cluster.get_pid(*process).has_value();
+        })) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "no process of {} is running: use `buddy cluster up`", directory_);
+    }
+    if (!executable_.empty()) RETURN_IF_ERROR(cluster.select_executable(executable_));
+    restart_.report_progress = [last_line = std::string()](const std::string& line) mutable {
+      if (std::exchange(last_line, line) != line) fmt::print(stderr, "{}\n", line);
+    };
+    RETURN_IF_ERROR(restart_in_turn(cluster, restart_));
+    print_processes(global, cluster, cluster.get_all_processes());
+    return {};
+  }
+
+  std::string executable_;
+  RestartOptions restart_;
+};
+
 class DownCommand : public ClusterCommand {
   Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {
     RETURN_IF_ERROR(cluster.stop_all());
@@ -239,6 +271,8 @@ const CommandRegistration<PsCommand> kPs("cluster ps", "List the processes");
 const CommandRegistration<StartCommand> kStart("cluster start",
                                                "Start stopped or killed processes");
 const CommandRegistration<StopCommand> kStop("cluster stop", "Stop processes gracefully");
+const CommandRegistration<RestartCommand> kRestart(
+    "cluster restart", "Restart the running processes in turn, while every volume serves");
 const CommandRegistration<DownCommand> kDown("cluster down",
                                              "Stop every process and keep the data");
 

@@ -87,6 +87,7 @@ void print_summary(const proto::ClusterStatus& status) {
       {"Controllers:", format_role(status, "controller")},
       {"etcd:", format_role(status, "etcd")},
       {"Leader:", fmt::format("{} (term {})", status.control().leader(), status.control().term())},
+      {"Version:", std::to_string(status.cluster_version())},
       {"Traffic:", format_traffic(status.traffic())},
       {"Re-copy:", format_recopy(status.recopy())},
       {"Re-copied:",

@@ -44,6 +44,7 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
   if (options.gateway_name.empty()) return;
   process_report_.mutable_process()->set_name(options.gateway_name);
   process_report_.mutable_process()->set_version(get_product_version());
+  process_report_.mutable_process()->set_newest_cluster_version(runtime.get_versions().max);
   report_timer_ = runtime.create_timer([this] { send_process_report(); });
   report_timer_->start(kProcessReportInterval);
 }

@@ -1,4 +1,4 @@
 add_component(common fmt::fmt Boost::headers Threads::Threads xxhash)
 target_include_directories(buddy_common PUBLIC ${PROJECT_SOURCE_DIR}/src)
-set_source_files_properties(version.cpp PROPERTIES
-                            COMPILE_DEFINITIONS BUDDY_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE version.cpp PROPERTY COMPILE_DEFINITIONS
+             BUDDY_VERSION="${PROJECT_VERSION}" BUDDY_CLUSTER_VERSIONS=kReleaseVersions)

@@ -118,7 +118,9 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
            },
        .admit_peer =
            [this](const Authentication& peer) {
-             return revocations_.check_key(peer.principal, peer.cluster_key_id);
+             return revocations_.check_key(peer.principal, peer.cluster_key_id).and_then([&] {
+               return check_peer_version(peer);
+             });
            }});
 }
 
@@ -147,6 +149,29 @@ void ConnectionTable::repeat_announcement() {
     announce_leadership(*entry->second);
   }
   announcement_timer_->start(std::max(interval_per_channel, kMinAnnouncementSliceInterval));
+}
+
+void ConnectionTable::set_cluster_version(ClusterVersion version) {
+  if (std::exchange(cluster_version_, version) == version) return;
+  for (const ConnectionId id : list_outdated_peers(version))
+    close(id, "the peer does not support the cluster version");
+}
+
+std::vector<ConnectionId> ConnectionTable::list_outdated_peers(ClusterVersion version) const {
+  std::vector<ConnectionId> ids;
+  for (const auto& [id, channel] : channels_) {
+    if (channel->is_ready() && channel->get_authentication().peer_versions.max < version)
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+Result<> ConnectionTable::check_peer_version(const Authentication& peer) const {
+  if (peer.peer_versions.max >= cluster_version_) return {};
+  return make_error(kVersionMismatchCode,
+                    "the cluster version is {}, but the connecting release supports at most {}: a "
+                    "finalized upgrade cannot be taken back",
+                    cluster_version_, peer.peer_versions.max);
 }
 
 void ConnectionTable::report_closed_connections() {

@@ -46,6 +46,10 @@ class ConnectionTable {
   void send_message(ConnectionId id, FrameType type, const google::protobuf::MessageLite& message);
   void close(ConnectionId id, std::string_view reason);
 
+  // Closes and refuses the channels of the peers that do not support `version`.
+  void set_cluster_version(ClusterVersion version);
+  std::vector<ConnectionId> list_outdated_peers(ClusterVersion version) const;
+
   bool is_open(ConnectionId id) const { return channels_.find(id) != nullptr; }
   size_t get_count() const { return channels_.size(); }
   // Connections that are accepted later have higher identifiers.
@@ -58,6 +62,7 @@ class ConnectionTable {
   void announce_revocations(Channel& channel);
   // Announces to the next channels in turn, so that each gets one announcement per interval.
   void repeat_announcement();
+  Result<> check_peer_version(const Authentication& peer) const;
   void report_closed_connections();
 
   Runtime& runtime_;
@@ -68,6 +73,7 @@ class ConnectionTable {
   proto::KeyRecords signed_revocations_;
   std::string version_refusal_;
   MonotonicTime version_refusal_time_;
+  ClusterVersion cluster_version_ = 0;
   ConnectionId last_id_{};
   ConnectionId last_announced_id_{};
   MonotonicTime announcement_time_{};

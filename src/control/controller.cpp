@@ -80,6 +80,7 @@ class ControllerProcess final : public Controller {
   }
 
   void handle_state_change(const StateChanges* changes) {
+    connections_.set_cluster_version(get_state().cluster_version);
     monitor_.handle_state_change(changes);
     connections_.set_log_index(get_state().log_index);
     if (changes == nullptr) presence_.handle_replaced_state();
@@ -148,6 +149,9 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kRevocations && has_right(peer, Right::kActAsServer) &&
                frame.decode_message(revocations)) {
       if (leader_) leader_->handle_revocations(revocations);
+    } else if (frame.type == FrameType::kTestReport &&
+               get_state().cluster_version >= kTestVersion) {
+      if (leader_) leader_->handle_test_report(connection);
     } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
       processes_.handle_report(connection, peer, std::move(report));
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {

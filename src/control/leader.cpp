@@ -72,6 +72,15 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   }
 }
 
+void Leader::handle_test_report(ConnectionId connection) {
+  const Disk* sender = sessions_.find_disk(connection);
+  if (sender == nullptr || context_.state.test_report_disks.contains(sender->id)) return;
+  log_event(LogLevel::kInfo, "test_report_received", "server={}", sender->server->name);
+  proto::LogEntry entry;
+  entry.set_add_test_report(to_integer(sender->id));
+  context_.queue.add_entry(std::move(entry));
+}
+
 void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
   routes_.handle_request(connection, request);
   volume_statistics_.record_client_stalls(request, context_.runtime.get_time());
@@ -207,6 +216,7 @@ void Leader::send_settings(const Disk& disk) {
   settings.set_scrub_bytes_per_second(cluster_settings.scrub_bytes_per_second());
   settings.set_is_latency_feedback_disabled(!cluster_settings.is_latency_feedback_enabled());
   settings.set_is_recopy_paused(std::ranges::min(get_budgets(cluster_settings)) == 0);
+  settings.set_cluster_version(context_.state.cluster_version);
   settings.set_server_wait_seconds(cluster_settings.server_wait_seconds());
   const std::string bytes = settings.SerializeAsString();
   if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;

@@ -22,6 +22,7 @@ class Leader {
   QueryService& get_queries() { return queries_; }
 
   void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
+  void handle_test_report(ConnectionId connection);
   void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
   void handle_revocations(const proto::KeyRecords& records);
   void handle_admin_request(ConnectionId connection, proto::AdminRequest request);

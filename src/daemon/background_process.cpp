@@ -57,7 +57,8 @@ void raise_priority() {
 }
 
 // Detaches from the caller's terminal, signal settings and descriptors. Returns only on failure.
-Result<> execute_daemon(const std::string& program, const LaunchRequest& request, int ready_pipe) {
+Result<> execute_daemon(const LaunchRequest& request, int ready_pipe) {
+  const std::string program = request.executable;
   setsid();
   if (request.is_prioritized) raise_priority();
   sigset_t signals;
@@ -105,7 +106,6 @@ bool is_exiting(pid_t pid) {
 }  // namespace
 
 Result<> launch_processes(const std::vector<LaunchRequest>& requests) {
-  const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_file_error("create", "a pipe");
   const FileDescriptor read_end(ends[0]);
@@ -113,10 +113,9 @@ Result<> launch_processes(const std::vector<LaunchRequest>& requests) {
   std::fflush(nullptr);
   for (const LaunchRequest& request : requests) {
     const pid_t pid = fork();
-    if (pid < 0) return make_file_error("fork", program);
+    if (pid < 0) return make_file_error("fork", request.executable);
     if (pid > 0) continue;
-    fmt::print(stderr, "error: {}\n",
-               execute_daemon(program, request, write_end.get()).error().message);
+    fmt::print(stderr, "error: {}\n", execute_daemon(request, write_end.get()).error().message);
     _exit(EXIT_FAILURE);
   }
   write_end = FileDescriptor();

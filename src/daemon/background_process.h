@@ -20,7 +20,8 @@
 namespace buddy {
 
 struct LaunchRequest {
-  std::vector<std::string> arguments;  // For this executable.
+  std::filesystem::path executable;
+  std::vector<std::string> arguments;
   std::filesystem::path lock_path;
   std::filesystem::path log_path;                // Output is appended.
   std::filesystem::path network_namespace_path;  // Optional.

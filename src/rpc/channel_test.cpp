@@ -177,16 +177,15 @@ TEST_F(ChannelTest, OpenChannelMovesToANewClusterKey) {
 }
 
 TEST_F(ChannelTest, UsesTheHighestCommonVersionOrNamesBothRanges) {
-  server_credential_.set_versions({.max = 9, .min = 8});
-  Credential credential = kCredential;
-  credential.set_versions({.max = 8, .min = 7});
-  ASSERT_TRUE(deliver_frame(credential));
+  server_host_.set_versions({.max = 9, .min = 8});
+  client_host_.set_versions({.max = 8, .min = 7});
+  ASSERT_TRUE(deliver_frame(kCredential));
   EXPECT_EQ(server_.channel->get_version(), 8);
   EXPECT_EQ(client_.channel->get_version(), 8);
   EXPECT_EQ(client_.channel->get_authentication().peer_versions.max, 9);
 
-  credential.set_versions({.max = 7, .min = 7});
-  EXPECT_FALSE(deliver_frame(credential));
+  client_host_.set_versions({.max = 7, .min = 7});
+  EXPECT_FALSE(deliver_frame(kCredential));
   EXPECT_EQ(client_.error_code, kVersionMismatchCode);
   EXPECT_THAT(client_.error_message, HasSubstr("protocol versions 8 to 9"));
   EXPECT_THAT(server_.error_message, HasSubstr("protocol version 7"));
@@ -215,7 +214,7 @@ TEST_F(ChannelTest, RefusesAReplayedSession) {
 
 TEST_F(ChannelTest, RefusesEverythingButAHandshakeAtFirst) {
   const NumberHeader header;
-  const HandshakeHello hello{.versions = kProtocolVersions,
+  const HandshakeHello hello{.versions = kReleaseVersions,
                              .service = Service::kServer,
                              .principal = pack_principal(make_shared_cluster_principal())};
   const Buffer payload = Buffer::allocate_zeroed(1);

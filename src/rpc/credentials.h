@@ -22,19 +22,13 @@ class Credential {
 
   std::shared_ptr<const Key> get_key() const { return source_(); }
 
-  VersionRange get_versions() const { return versions_; }
-  void set_versions(VersionRange versions) { versions_ = versions; }
-
  private:
   KeySource source_;
-  VersionRange versions_ = kProtocolVersions;
 };
 
-// `issuer` is an administrator's. The result has the same versions.
+// `issuer` is an administrator's.
 inline Credential derive_credential(const Credential& issuer, const Principal& principal) {
-  Credential credential(derive_key(*issuer.get_key(), principal));
-  credential.set_versions(issuer.get_versions());
-  return credential;
+  return Credential(derive_key(*issuer.get_key(), principal));
 }
 
 inline Credential derive_client_credential(const Credential& issuer) {

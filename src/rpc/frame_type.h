@@ -52,6 +52,7 @@ enum class FrameType : uint16_t {
   kProcessReport = 90,
   // A RouteRequest of a client without a leader. A standby answers its `volumes`, once.
   kStandbyRouteRequest = 95,
+  kTestReport = 100,
 };
 
 }  // namespace buddy

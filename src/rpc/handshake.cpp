@@ -53,7 +53,7 @@ Handshake::Handshake(Runtime& runtime, const Credential& credential, Service ser
                      Handlers handlers)
     : runtime_(runtime),
       key_(credential.get_key()),
-      versions_(credential.get_versions()),
+      versions_(runtime.get_versions()),
       service_(service),
       handlers_(std::move(handlers)) {}
 

@@ -51,6 +51,8 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kListServers:
     case Request::kGetBudget:
     case Request::kListWaitingDisks:
+    case Request::kGetUpgradeStatus:
+    case Request::kCheckStop:
       return Right::kInspect;
     case Request::kUpdateSettings:
       return request.update_settings().ByteSizeLong() == 0 ? Right::kInspect : Right::kAdminister;

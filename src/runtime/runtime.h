@@ -18,6 +18,7 @@
 #include "common/peer_origin.h"
 #include "common/result.h"
 #include "common/units.h"
+#include "common/version.h"
 
 namespace buddy {
 
@@ -151,6 +152,9 @@ class Runtime {
   virtual uint64_t generate_random() = 0;
   // Unpredictable in production, seeded in the simulator.
   virtual void generate_secret(std::span<std::byte> destination) = 0;
+
+  // The simulator gives each process its own.
+  virtual VersionRange get_versions() const { return get_executable_versions(); }
 
   // The total time for which the event loop has worked instead of waiting, or 0 if it is unknown.
   virtual Duration get_busy_time() { return {}; }

@@ -90,6 +90,7 @@ void ControlSession::send_registration() {
   description.set_zone(options_.zone);
   description.set_rack(options_.rack);
   description.set_physical_host(options_.physical_host);
+  description.set_newest_cluster_version(runtime_.get_versions().max);
   description.set_address(options_.address);
   description.set_fill_address(options_.fill_address);
   description.set_capacity_bytes(store_.get_space_usage().capacity_bytes);
@@ -101,6 +102,7 @@ void ControlSession::send_registration() {
   }
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);
+  registration.set_seen_cluster_version(static_cast<ClusterVersion>(record_.cluster_version));
   registration.set_start_epoch(start_epoch_);
   if (record_.capacity_bytes == 0)
     registration.set_unchecked_capacity_bytes(store_.get_space_usage().capacity_bytes);
@@ -132,6 +134,7 @@ void ControlSession::handle_frame(const Frame& frame) {
   }
   if (is_deposed || get_session() == 0) return;
   remember_position(message);
+  if (message.has_settings()) enable_cluster_version(message.settings().cluster_version());
   batch_timer_.handle_message(message);
   handlers_.on_message(message);
 }
@@ -148,6 +151,8 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
     log_event(LogLevel::kError, "registration_refused", "reason=\"{}\"", reply.message());
     return registration_timer_->start(add_jitter(runtime_, kRegistrationRetryDelay));
   }
+  if (store_.needs_conversion())
+    return handlers_.on_rejected(StoreDisposal::kConvert, "the leader has admitted this server");
   start_epoch_ = reply.start_epoch();
   const uint64_t is_empty_start = reply.is_empty_start() ? 1 : 0;
   if (std::exchange(record_.is_empty_start, is_empty_start) != is_empty_start && is_accepted_)
@@ -162,6 +167,16 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
   save_record();
 }
 
+void ControlSession::enable_cluster_version(ClusterVersion version) {
+  // The leader is about to close the connection of a process that lacks the version.
+  if (version > runtime_.get_versions().max) return;
+  store_.enable_cluster_version(is_bug_seeded("store_is_converted_before_finalization")
+                                    ? runtime_.get_versions().max
+                                    : version);
+  if (version >= kTestVersion)
+    connection_->send_to_leader(FrameType::kTestReport, proto::TestReport());
+}
+
 void ControlSession::remember_position(const proto::ControllerMessage& message) {
   const proto::LogPosition& position = message.position();
   const bool is_new_term = position.term() > record_.term;
@@ -171,9 +186,15 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
     record_.term_nonce = position.term_nonce();
     is_position_saved_ = false;
   }
+  const bool is_new_version = message.settings().cluster_version() > record_.cluster_version;
+  if (is_new_version) {
+    record_.cluster_version = message.settings().cluster_version();
+    is_position_saved_ = false;
+  }
   // A log from before a view or a release would misjudge the copies. Those write to the store
   // anyway.
-  const bool is_decisive = is_new_term || !message.views().empty() || !message.releases().empty();
+  const bool is_decisive =
+      is_new_term || is_new_version || !message.views().empty() || !message.releases().empty();
   if (is_position_saved_) return;
   if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
   if (is_decisive || runtime_.get_time() >= next_save_time_) save_record();

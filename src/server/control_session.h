@@ -13,7 +13,7 @@
 namespace buddy {
 
 // What becomes of a store that this process may no longer use.
-enum class StoreDisposal { kReopen, kQuarantine };
+enum class StoreDisposal { kReopen, kConvert, kQuarantine };
 
 // A server's session with the controllers: registration, heartbeats and outgoing batches. It
 // also remembers, durably, the cluster and the highest control-log position that it has seen.
@@ -69,6 +69,7 @@ class ControlSession {
     ScrubPosition scrub_position;
     uint64_t capacity_bytes = 0;
     uint64_t is_empty_start = 0;  // See RegisterReply.
+    uint64_t cluster_version = 0;
   };
 
   static DurableRecord load_record(const Store& store);
@@ -78,6 +79,7 @@ class ControlSession {
   void send_batch();
   void handle_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
+  void enable_cluster_version(ClusterVersion version);
   void remember_position(const proto::ControllerMessage& message);
   void remember_announced_index();
   proto::LogPosition get_seen_position() const;

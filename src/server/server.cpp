@@ -5,6 +5,7 @@
 #include "health/stall_bound.h"
 #include "replication/spare_space.h"
 #include "server/disk_service.h"
+#include "server/store_admission.h"
 
 namespace buddy {
 namespace {
@@ -12,8 +13,8 @@ namespace {
 constexpr Duration kHandoverTimeout = kStallBound;
 constexpr Duration kHandoverCheckInterval = 20ms;
 
-// Owns the ports and the store's life cycle: open, serve, reopen when this process is fenced, and
-// quarantine and format anew when the store turns out to be old or damaged.
+// Owns the ports and the store's life cycle: open, convert once admitted, serve, reopen when this
+// process is fenced, and quarantine and format anew when the store turns out to be old or damaged.
 class StorageServer final : public Server {
  public:
   StorageServer(Runtime& runtime, ServerOptions options, std::function<void(Result<>)> on_stopped)
@@ -35,7 +36,7 @@ class StorageServer final : public Server {
     if (service_) service_->collect_metrics(metrics);
   }
 
-  Store* get_store() override { return service_ ? store_.get() : nullptr; }
+  Store* get_store() override { return service_ || admission_ ? store_.get() : nullptr; }
 
  private:
   // Steps may destroy the store and the service, so they never run inside those objects' callbacks.
@@ -64,7 +65,7 @@ class StorageServer final : public Server {
   }
 
   void open_disk() {
-    store_ = open_store(runtime_, options_.make_store_options(),
+    store_ = open_store(runtime_, options_.make_store_options(may_convert_),
                         [this](const Result<>& result) { handle_opened(result); });
   }
 
@@ -73,11 +74,16 @@ class StorageServer final : public Server {
     // Stored views may be outdated, so they prevent only a start with a lowered capacity.
     if (result && options_.capacity_bytes < ControlSession::load_capacity_bytes(*store_))
       result = check_reservations_fit(*store_, options_);
-    if (result) {
-      service_ = std::make_unique<DiskService>(
-          runtime_, options_, *store_, [this](StoreDisposal disposal, const std::string& reason) {
-            disposal == StoreDisposal::kReopen ? reopen_disk(reason) : retire_disk(reason);
-          });
+    const auto dispose_store = [this](StoreDisposal disposal, const std::string& reason) {
+      may_convert_ = disposal == StoreDisposal::kConvert;
+      disposal == StoreDisposal::kQuarantine ? retire_disk(reason) : reopen_disk(reason);
+    };
+    if (result && store_->needs_conversion()) {
+      log_event(LogLevel::kInfo, "store_awaits_admission", "path=\"{}\" format_version={}",
+                options_.store_path, store_->get_format_version());
+      admission_ = std::make_unique<StoreAdmission>(runtime_, options_, *store_, dispose_store);
+    } else if (result) {
+      service_ = std::make_unique<DiskService>(runtime_, options_, *store_, dispose_store);
     } else if (result.error().code == ErrorCode::kDamaged) {
       retire_disk(result.error().message);
     } else {
@@ -117,6 +123,7 @@ class StorageServer final : public Server {
   }
 
   void close_disk() {
+    admission_.reset();
     service_.reset();
     store_.reset();
   }
@@ -137,6 +144,9 @@ class StorageServer final : public Server {
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Listener> fill_listener_;
   std::unique_ptr<Store> store_;
+  bool may_convert_ = false;
+  // At most one of these exists.
+  std::unique_ptr<StoreAdmission> admission_;
   std::unique_ptr<DiskService> service_;
 };
 

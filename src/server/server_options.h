@@ -46,11 +46,12 @@ struct ServerOptions {
   uint64_t cache_bytes = 64 * kMiB;
   std::function<FileSystemSpace()> get_file_system_space = [] { return FileSystemSpace(); };
 
-  StoreOptions make_store_options() const {
+  StoreOptions make_store_options(bool may_convert = false) const {
     return {.path = store_path,
             .capacity_bytes = capacity_bytes,
             .cache_bytes = cache_bytes,
-            .max_tail_reserve_bytes = 64 * kMiB};
+            .max_tail_reserve_bytes = 64 * kMiB,
+            .may_convert = may_convert};
   }
 };
 

@@ -55,10 +55,12 @@ void Engine::confirm_log() {
 
 Task<> Engine::write_superblocks() {
   ++superblock.generation;
-  const std::vector<Buffer> buffers(1, encode_superblock(superblock));
+  const uint32_t version = format_version;
+  const std::vector<Buffer> buffers(1, encode_superblock(superblock, version));
   for (const Location location : kSuperblockLocations) {
     co_await device.write(location, buffers, /*is_durable=*/true);
   }
+  stored_format_version = version;
 }
 
 Task<> Engine::probe_device() {
@@ -67,7 +69,7 @@ Task<> Engine::probe_device() {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   Result<Superblock> stored;
   const std::function<bool(ByteSpan)> is_current = [&](ByteSpan bytes) {
-    stored = decode_superblock(bytes);
+    stored = decode_superblock(bytes, format_version);
     return stored && stored->log_secret == superblock.log_secret &&
            stored->generation >= min_generation;
   };

@@ -34,6 +34,9 @@ struct Engine {
   void update_space_limits();
 
   Superblock superblock;
+  // The format of the next superblock, and the highest one that the file has had.
+  uint32_t format_version = kFormatVersion;
+  uint32_t stored_format_version = 0;
   Geometry geometry;
   Device device;
   SegmentPool pool;

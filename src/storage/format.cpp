@@ -44,8 +44,9 @@ class Encoder {
     append_bytes(std::as_bytes(std::span(elements)));
   }
 
-  void write_envelope(Magic magic, uint64_t seed) {
-    Envelope envelope{.magic = magic, .payload_bytes = size_ - sizeof(Envelope)};
+  void write_envelope(Magic magic, uint64_t seed, uint32_t version = kFormatVersion) {
+    Envelope envelope{
+        .magic = magic, .version = version, .payload_bytes = size_ - sizeof(Envelope)};
     copy_bytes(encode_struct(envelope), output_.data());
     envelope.checksum = compute_envelope_checksum(output_.first(size_), seed);
     copy_bytes(encode_struct(envelope), output_.data());
@@ -61,7 +62,8 @@ size_t get_encoded_bytes(const std::vector<Elements>&... arrays) {
   return (sizeof(Envelope) + ... + (sizeof(uint64_t) + arrays.size() * sizeof(Elements)));
 }
 
-Result<ByteSpan> decode_envelope(ByteSpan bytes, Magic magic, uint64_t seed) {
+Result<ByteSpan> decode_envelope(ByteSpan bytes, Magic magic, uint64_t seed,
+                                 uint32_t max_version = kFormatVersion) {
   ByteSpan payload = bytes;
   Envelope envelope;
   if (!consume_struct(payload, envelope) || envelope.magic != magic ||
@@ -72,18 +74,13 @@ Result<ByteSpan> decode_envelope(ByteSpan bytes, Magic magic, uint64_t seed) {
   if (envelope.checksum != compute_envelope_checksum(encoded, seed)) {
     return make_error(ErrorCode::kDamaged, "checksum mismatch");
   }
-  if (envelope.version < kMinFormatVersion || envelope.version > kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "format version {}, expected {} to {}",
-                      envelope.version, kMinFormatVersion, kFormatVersion);
+  if (envelope.version < kMinFormatVersion || envelope.version > max_version) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "format version {}, expected {} to {}: start the later release that has "
+                      "converted this store",
+                      envelope.version, kMinFormatVersion, max_version);
   }
   return payload.first(envelope.payload_bytes);
-}
-
-// `bytes` have passed decode_envelope.
-uint32_t get_envelope_version(ByteSpan bytes) {
-  Envelope envelope;
-  CHECK(consume_struct(bytes, envelope));
-  return envelope.version;
 }
 
 template <PackedStruct Element>
@@ -106,6 +103,12 @@ bool is_valid_subtree(const Subtree& subtree) {
 }
 
 }  // namespace
+
+uint32_t get_envelope_version(ByteSpan bytes) {
+  Envelope envelope;
+  CHECK(consume_struct(bytes, envelope));
+  return envelope.version;
+}
 
 uint32_t compute_block_checksum(ByteSpan block) {
   return static_cast<uint32_t>(compute_checksum(block));
@@ -143,23 +146,27 @@ std::optional<uint64_t> Superblock::find_session(uint64_t batch_number) const {
 // A power loss cannot tear one sector.
 static_assert(sizeof(Envelope) + sizeof(Superblock) <= 512);
 
-Buffer encode_superblock(const Superblock& superblock) {
+Buffer encode_superblock(const Superblock& superblock, uint32_t version) {
   Buffer block = allocate_zeroed_block();
   Encoder encoder(block.span());
   encoder.append_bytes(encode_struct(superblock));
-  encoder.write_envelope(Magic::kSuperblock, 0);
+  if (version == kTestFormatVersion)
+    std::ranges::reverse(block.span().subspan(sizeof(Envelope), sizeof(superblock)));
+  encoder.write_envelope(Magic::kSuperblock, 0, version);
   return block;
 }
 
-Result<Superblock> decode_superblock(ByteSpan block) {
+Result<Superblock> decode_superblock(ByteSpan block, uint32_t max_version) {
   if (std::ranges::all_of(block, [](std::byte byte) { return byte == std::byte{0}; })) {
     return make_error(ErrorCode::kNotFound, "the block is empty");
   }
-  Result<ByteSpan> payload = decode_envelope(block, Magic::kSuperblock, 0);
+  Result<ByteSpan> payload = decode_envelope(block, Magic::kSuperblock, 0, max_version);
   RETURN_IF_ERROR(payload);
   Superblock superblock;
   std::memcpy(static_cast<void*>(&superblock), payload->data(),
               std::min(payload->size(), sizeof(superblock)));
+  if (get_envelope_version(block) == kTestFormatVersion)
+    std::ranges::reverse(std::as_writable_bytes(std::span(&superblock, 1)));
   if (payload->size() < offsetof(Superblock, truncation) ||
       !std::has_single_bit(superblock.segment_blocks) ||
       superblock.segment_blocks < kMinSegmentBlocks ||

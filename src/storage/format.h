@@ -14,10 +14,17 @@ namespace buddy::storage {
 
 // Covers every structure in this file, and the pages of sorted runs.
 // A new operation code needs a new version too: a program that does not know the code takes it for
-// damage, whereas it refuses an unknown version in the superblock, which every opening rewrites.
-inline constexpr uint32_t kFormatVersion = 4;
+// damage, whereas it refuses an unknown version in the superblock.
+inline constexpr uint32_t kFormatVersion = 5;
+// That of kTestVersion, whose superblock has its payload in reverse byte order.
+inline constexpr uint32_t kTestFormatVersion = kFormatVersion + 1;
 // Earlier versions lack some operations. Before version 3, the index is a radix tree per copy.
 inline constexpr uint32_t kMinFormatVersion = 1;
+
+// The format of the stores of a cluster with `version`.
+constexpr uint32_t get_format_version(ClusterVersion version) {
+  return version < kTestVersion ? kFormatVersion : kTestFormatVersion;
+}
 
 // A block's index in the file. Segment 0 holds only the fixed locations below.
 using Location = uint64_t;
@@ -225,10 +232,12 @@ struct Superblock {
   std::optional<uint64_t> find_session(uint64_t batch_number) const;
 };
 
-Buffer encode_superblock(const Superblock& superblock);
+Buffer encode_superblock(const Superblock& superblock, uint32_t version = kFormatVersion);
 // Fails with kNotFound for a block of zeros, kFailedPrecondition for an unknown format version, and
 // kDamaged otherwise.
-Result<Superblock> decode_superblock(ByteSpan block);
+Result<Superblock> decode_superblock(ByteSpan block, uint32_t max_version = kFormatVersion);
+// `bytes` start with a structure that has been decoded.
+uint32_t get_envelope_version(ByteSpan bytes);
 
 // One durable log write: a block with this header, one data block per checksum, and a trailer that
 // repeats the first block. Version 3 omits the trailer if the next batch carries the header. The

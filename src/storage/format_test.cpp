@@ -1,4 +1,4 @@
-// The golden bytes are format version 4. Changing one needs a new version and an upgrade path.
+// The golden bytes are format version 5. Changing one needs a new version and an upgrade path.
 
 #include "storage/format.h"
 
@@ -37,7 +37,7 @@ std::string format_hex(ByteSpan bytes) {
 TEST(FormatTest, SuperblockHasGoldenBytes) {
   const Buffer block = encode_superblock(kSuperblock);
   EXPECT_EQ(format_hex(block.span()),
-            "bf2d1a336c315c12 4244534204000000 6001000000000000 5cd1000000000000 8877665544332211 "
+            "b434a2d442a19e5e 4244534205000000 6001000000000000 5cd1000000000000 8877665544332211 "
             "0001000000000000 0500000000000000 0400000000000000 1e00000000000000 0201000000000000 "
             "1400000000000000 6300000000000000 0003000000000000 cdab");
   EXPECT_EQ(format_hex(encode_struct(decode_superblock(block.span()).value())),
@@ -46,7 +46,7 @@ TEST(FormatTest, SuperblockHasGoldenBytes) {
 
 TEST(FormatTest, BatchHeaderHasGoldenBytes) {
   EXPECT_EQ(format_hex(encode_batch_header(kBatchHeader, kLogSecret).span()),
-            "162c8265aecc7702 42444c4704000000 5c00000000000000 0400000000000000 1e00000000000000 "
+            "24af333e4c14b01d 42444c4705000000 5c00000000000000 0400000000000000 1e00000000000000 "
             "1d00000000000000 0501000000000000 0100000000000000 0100020000000000 0700000000000000 "
             "0900000000000000 0001000000000000 0100000000000000 0100000000000000 eeffc0");
 }
@@ -54,7 +54,7 @@ TEST(FormatTest, BatchHeaderHasGoldenBytes) {
 TEST(FormatTest, ManifestHasGoldenBytes) {
   const std::vector<std::byte> bytes = encode_manifest(kManifest);
   EXPECT_EQ(format_hex(bytes),
-            "e97384a7bde11b55 42444d4604000000 f400000000000000 0100000000000000 0203000000000000 "
+            "70b95038f1e99167 42444d4605000000 f400000000000000 0100000000000000 0203000000000000 "
             "0100000000000000 0100000000000000 0700000000000000 4000000000000000 0100000000000000 "
             "ed5e000000000000 0100000000000000 0300000000000000 0900000000000000 0a00000000000000 "
             "0800000000000000 0200000000000000 0400000000000000 7700000000000000 0100000000000000 "
@@ -144,10 +144,10 @@ Result<Superblock> decode_superblock_of_version(uint32_t version) {
 }
 
 TEST(FormatTest, ReadsVersion1AndNamesUnsupportedVersion) {
-  for (const uint32_t version : {1, 2, 3}) EXPECT_TRUE(decode_superblock_of_version(version));
-  const Result<Superblock> decoded = decode_superblock_of_version(5);
+  for (const uint32_t version : {1, 2, 3, 4}) EXPECT_TRUE(decode_superblock_of_version(version));
+  const Result<Superblock> decoded = decode_superblock_of_version(6);
   ASSERT_FALSE(decoded);
-  EXPECT_EQ(decoded.error().message, "format version 5, expected 1 to 4");
+  EXPECT_TRUE(decoded.error().message.starts_with("format version 6, expected 1 to 5"));
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ namespace buddy::storage {
 namespace {
 
 // Returns the newest valid superblock, or nothing if the file is empty.
-Task<std::optional<Superblock>> read_superblock(Device& device) {
+Task<std::optional<Superblock>> read_superblock(Engine& engine, uint32_t max_version) {
+  Device& device = engine.device;
   std::optional<Superblock> newest;
   std::optional<Error> error;
   bool is_any_unreadable = false;
@@ -21,8 +22,10 @@ Task<std::optional<Superblock>> read_superblock(Device& device) {
     const Buffer block = Buffer::allocate_aligned(kBlockBytes);
     const std::vector<Location> unreadable = co_await device.read(location, block);
     is_any_unreadable |= !unreadable.empty();
-    const Result<Superblock> decoded = decode_superblock(block.span());
+    const Result<Superblock> decoded = decode_superblock(block.span(), max_version);
     if (decoded) {
+      engine.stored_format_version =
+          std::max(engine.stored_format_version, get_envelope_version(block.span()));
       if (!newest || decoded->generation > newest->generation) newest = *decoded;
     } else if (decoded.error().code == ErrorCode::kFailedPrecondition) {
       co_await device.fail(decoded.error().code, "superblock: " + decoded.error().message);
@@ -78,7 +81,9 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   // A killed process may have left writes that are visible but not durable.
   co_await engine.device.sync();
   Superblock& superblock = engine.superblock;
-  const std::optional<Superblock> stored = co_await read_superblock(engine.device);
+  const std::optional<Superblock> stored =
+      co_await read_superblock(engine, get_format_version(runtime.get_versions().max));
+  engine.format_version = std::max(engine.stored_format_version, kFormatVersion);
   superblock = stored ? *stored : create_superblock(runtime, options);
   engine.geometry = Geometry(options, superblock.segment_blocks);
 
@@ -90,6 +95,10 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   } else {
     log.end = superblock.log_start;
     log.segments.push_back(engine.geometry.get_segment(log.end.location));
+  }
+  if (stored && engine.stored_format_version < kFormatVersion && !options.may_convert) {
+    engine.log.start(superblock, log.end, std::move(log.segments), log.last_header);
+    co_return;
   }
   std::vector<Task<>> loads;
   for (auto& [volume, copy] : engine.copies.get_copies()) {

@@ -170,6 +170,7 @@ bool Scheduler::needs_checkpoint() const {
          (deleted_blocks > 0 && (is_idle || is_short_of_space)) ||
          (log_blocks > 0 && has_mutations && is_short_of_space) || has_deferred_merges_ ||
          needs_defragmentation_ || !engine_.dropped_runs.empty() ||
+         engine_.stored_format_version < engine_.format_version ||
          engine_.cleaner.is_pass_running() ||
          engine_.cleaner.needs_pass(engine_.log.get_position());
 }

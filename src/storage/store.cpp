@@ -42,11 +42,22 @@ class LogStructuredStore final : public Store {
 
   void set_handlers(Handlers handlers) override { handlers_ = std::move(handlers); }
   DiskId get_disk_id() const override { return engine_->superblock.disk_id; }
+  uint32_t get_format_version() const override { return engine_->stored_format_version; }
+  bool needs_conversion() const override { return get_format_version() < kFormatVersion; }
+  void enable_cluster_version(ClusterVersion version) override {
+    CHECK_LE(version, runtime_.get_versions().max);
+    if (storage::get_format_version(version) <= engine_->format_version) return;
+    engine_->format_version = storage::get_format_version(version);
+    record_progress();
+  }
   StorePosition get_position() const override { return engine_->log.get_position(); }
   StorePosition get_durable_position() const override {
     return engine_->log.get_acknowledged_position();
   }
-  SpaceUsage get_space_usage() const override { return scheduler_->get_space_usage(); }
+  SpaceUsage get_space_usage() const override {
+    if (needs_conversion()) return {engine_->geometry.get_usable_blocks() * kBlockBytes};
+    return scheduler_->get_space_usage();
+  }
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
   Duration get_write_refusal_age() const override { return scheduler_->get_write_refusal_age(); }
   void probe_device() override {
@@ -187,8 +198,9 @@ class LogStructuredStore final : public Store {
  private:
   Task<> open_engine(StoreOptions options) {
     co_await recover_store(*engine_, runtime_, std::move(options));
-    scheduler_ = std::make_unique<Scheduler>(runtime_, *engine_, [this] { record_progress(); });
     queue_callback([this] { std::exchange(on_opened_, nullptr)({}); });
+    if (needs_conversion()) co_return;
+    scheduler_ = std::make_unique<Scheduler>(runtime_, *engine_, [this] { record_progress(); });
     record_progress();
     const bool has_adjacent_copies = co_await engine_->reader.load_directories(engine_->copies);
     if (has_adjacent_copies) {
@@ -210,6 +222,7 @@ class LogStructuredStore final : public Store {
   }
 
   void commit_changes(Changes& changes) {
+    CHECK(!needs_conversion());
     engine_->commit_changes(changes, Commit::kMutation);
     scheduler_->record_mutation();
   }
@@ -280,7 +293,7 @@ class LogStructuredStore final : public Store {
   std::unique_ptr<Timer> delivery_timer_;
   Lifetime lifetime_;
   std::unique_ptr<Engine> engine_;
-  std::unique_ptr<Scheduler> scheduler_;  // Null until the store is open.
+  std::unique_ptr<Scheduler> scheduler_;  // Null until the store is open for writing.
   TaskScope tasks_;
 };
 

@@ -191,6 +191,13 @@ class Store {
 
   virtual void set_handlers(Handlers handlers) = 0;
   virtual DiskId get_disk_id() const = 0;
+  // The format of the file. An operation that a format has added requires it here.
+  virtual uint32_t get_format_version() const = 0;
+  // See StoreOptions::may_convert. Such a store has only its identifier, positions, capacity, owner
+  // record and copy states.
+  virtual bool needs_conversion() const = 0;
+  // Raises the format to that of `version`, with the next checkpoint. The process supports it.
+  virtual void enable_cluster_version(ClusterVersion version) = 0;
   // The position of the latest mutation.
   virtual StorePosition get_position() const = 0;
   // Recovery keeps the mutations through this position, or marks the copies whose log entries it
@@ -312,6 +319,9 @@ struct StoreOptions {
   // The file keeps space allocated for one whole tail per copy, up to this total. Only
   // can_use_reserve admits data to it.
   uint64_t max_tail_reserve_bytes = 0;
+  // If false, a store whose format this release does not write is only read, so that the release
+  // that wrote it can still open it.
+  bool may_convert = true;
   // Tests lower this, so that little data gives an index of many pages, runs and shards.
   uint64_t max_index_page_records = 512;
 };

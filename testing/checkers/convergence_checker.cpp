@@ -4,6 +4,7 @@
 
 #include "checkers/host_checker.h"
 #include "checkers/violation.h"
+#include "storage/format.h"
 
 namespace buddy {
 namespace {
@@ -43,6 +44,11 @@ Result<> check_convergence(Deployment& deployment) {
   }
   for (const SimulatedServer& server : deployment.get_servers()) {
     for (const Store* store : server.list_stores()) {
+      if (store->get_format_version() != storage::get_format_version(state.cluster_version)) {
+        return make_violation("convergence: {} has store format {} in cluster version {}",
+                              server.get_name(), store->get_format_version(),
+                              state.cluster_version);
+      }
       for (const VolumeId id : store->list_copies()) {
         const Volume* volume = state.volumes.find(id);
         if (volume != nullptr && volume->is_member(store->get_disk_id())) continue;

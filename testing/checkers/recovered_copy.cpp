@@ -90,6 +90,7 @@ Result<std::optional<RecoveredCopy>> recover_copy(SimulatedServer& server, uint3
   const ServerOptions& options = server.get_loop_options().at(loop_index);
   SimulatedWorld world(seed);
   SimulatedHost& host = world.add_host("recovery");
+  host.set_versions(server.get_host().get_versions());
   host.get_disk().restore_snapshot(server.get_host().get_disk().take_snapshot());
 
   std::optional<Result<>> opened;

@@ -26,7 +26,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       budget_checker_(*this),
       stall_checker_(*this),
       volume_set_checker_(*this),
-      host_checker_(*this) {
+      host_checker_(*this),
+      version_checker_(*this) {
   get_frame_monitor().add_observer([this](const ObservedFrame& frame) { handle_frame(frame); });
   add_state_observer([this] { handle_state_change(); });
   const size_t disk_count = get_options().server_count * get_options().loop_count;

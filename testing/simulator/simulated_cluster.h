@@ -7,6 +7,7 @@
 #include "checkers/host_checker.h"
 #include "checkers/reply_checker.h"
 #include "checkers/stall_checker.h"
+#include "checkers/version_checker.h"
 #include "checkers/volume_set_checker.h"
 #include "simulator/cluster/deployment.h"
 #include "simulator/cluster/protocol_step.h"
@@ -113,6 +114,7 @@ class SimulatedCluster : public Deployment {
   StallChecker stall_checker_;
   VolumeSetChecker volume_set_checker_;
   HostChecker host_checker_;
+  VersionChecker version_checker_;
   double record_sample_probability_ = 1;
   std::map<VolumeId, std::string> volume_descriptions_;
   std::vector<StepTrigger> triggers_;

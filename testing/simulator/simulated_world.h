@@ -21,14 +21,18 @@ class SimulatedWorld : public EventQueue {
   ~SimulatedWorld() { discard_events(); }
 
   SimulatedHost& add_host(std::string name) {
-    return hosts_.emplace_back(*this, network_, std::move(name));
+    SimulatedHost& host = hosts_.emplace_back(*this, network_, std::move(name));
+    host.set_versions(new_host_versions_);
+    return host;
   }
+  void set_new_host_versions(VersionRange versions) { new_host_versions_ = versions; }
   std::deque<SimulatedHost>& get_hosts() { return hosts_; }
   SimulatedNetwork& get_network() { return network_; }
 
  private:
   SimulatedNetwork network_;
   std::deque<SimulatedHost> hosts_;
+  VersionRange new_host_versions_ = kReleaseVersions;
 };
 
 }  // namespace buddy

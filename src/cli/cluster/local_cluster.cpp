@@ -158,6 +158,27 @@ fs::path LocalCluster::get_lock_path(const ProcessSpecification& process) const 
   return directory_ / "run" / (process.name + ".lock");
 }
 
+Result<> LocalCluster::select_executable(const fs::path& executable) {
+  auto lock = lock_directory(directory_);
+  RETURN_IF_ERROR(lock);
+  const LaunchRequest request{
+      .executable = fs::absolute(executable),
+      .arguments = {"upgrade", "status", "--config", get_client_config_path()},
+      .lock_path = directory_ / "run" / "executable-check",
+      .log_path = directory_ / "run" / "executable-check.log"};
+  RETURN_IF_ERROR(replace_file(request.log_path, ""));
+  RETURN_IF_ERROR(launch_processes({request}));
+  const Result<std::string> output = read_file(request.log_path);
+  RETURN_IF_ERROR(output);
+  if (output->find("Cluster version: ") == std::string::npos) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} cannot join this cluster: its `upgrade status` ends with '{}'",
+                      executable.string(), read_last_line(request.log_path));
+  }
+  executable_ = request.executable;
+  return {};
+}
+
 Result<LocalCluster::ProcessList> LocalCluster::start(
     const ProcessList& processes, const std::vector<std::string>& extra_arguments) const {
   auto lock = lock_directory(directory_);
@@ -180,6 +201,7 @@ Result<> LocalCluster::launch(const ProcessList& processes,
     RETURN_IF_ERROR(issue_process_key(topology_, *process, get_config_directory()));
     RETURN_IF_ERROR(write_process_config(topology_, *process, get_config_directory()));
     LaunchRequest& request = requests.emplace_back();
+    request.executable = executable_;
     request.arguments = {get_role_name(process->role), "--config",
                          get_config_path(get_config_directory(), *process)};
     request.arguments.insert(request.arguments.end(), extra_arguments.begin(),

@@ -43,6 +43,8 @@ class LocalCluster {
   std::filesystem::path get_data_directory(const ProcessSpecification& process) const;
   std::filesystem::path get_log_path(const ProcessSpecification& process) const;
 
+  // Makes later starts use `executable` instead of this one. Fails unless the leader accepts it.
+  Result<> select_executable(const std::filesystem::path& executable);
   // Starts those that are not running, with `extra_arguments`, and returns them.
   Result<ProcessList> start(const ProcessList& processes,
                             const std::vector<std::string>& extra_arguments = {}) const;
@@ -68,6 +70,7 @@ class LocalCluster {
 
   std::filesystem::path directory_;
   Topology topology_;
+  std::filesystem::path executable_ = std::filesystem::read_symlink("/proc/self/exe");
 };
 
 }  // namespace buddy

@@ -44,7 +44,7 @@ Result<> check_servers_registered(AdminClient& client, const ProcessList& starte
     if (process->role != Role::kServer) continue;
     const proto::ServerSummary* server = summaries[process->name];
     if (server != nullptr && server->mode() == proto::MODE_REMOVED) continue;
-    if (server == nullptr || server->absent_seconds() > 0 ||
+    if (server == nullptr || server->absent_seconds() > 0 || server->state() == "stopping" ||
         server->disk_count() < process->loop_count) {
       return make_error(ErrorCode::kUnavailable, "{} has not registered", process->name);
     }

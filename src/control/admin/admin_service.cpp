@@ -82,6 +82,8 @@ void AdminService::execute_waiting_calls() {
 bool AdminService::must_wait(const Request& request) const {
   if (!request.has_ticket()) return false;
   if (pending_request_ids_.contains(request.request_id())) return true;
+  // A running program of the previous release may not have connected yet.
+  if (request.has_finalize_upgrade() && queries_.is_starting()) return true;
   if (request.has_create_volumes()) {
     return context_.queue.get_record_count() >= kMaxQueuedRecordCount ||
            creator_.is_awaiting_disks() || creator_.has_changing_parent(request.create_volumes());
@@ -134,7 +136,9 @@ Result<> AdminService::execute_change(const Call& call) {
   } else {
     RETURN_IF_ERROR(check_ticket(context_.state, request));
     if (is_log_trusted_by(request)) log_verifier_.trust_log();
-    const Result<> result = changes_.queue_change(request);
+    const Result<> result = request.has_finalize_upgrade()
+                                ? changes_.finalize_upgrade(request, queries_.get_status())
+                                : changes_.queue_change(request);
     log_admin_change(request, result);
     if (!result) context_.queue.add_entry(make_refusal_entry(request, result.error()));
     pending_request_ids_.insert(request.request_id());
@@ -197,6 +201,8 @@ void AdminService::send_changed_object(const Call& call) {
     query.mutable_show_volume()->set_name(*name);
   } else if (request.has_set_server_mode()) {
     query.mutable_list_servers()->set_name(request.set_server_mode().name());
+  } else if (request.has_finalize_upgrade()) {
+    query.mutable_get_upgrade_status();
   } else {
     query.mutable_update_settings();
   }

@@ -62,7 +62,8 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
   data_ += chunk.data();
   if (data_.size() < chunk.total_bytes()) return {};
 
-  Result<StateMachine> backup = load_snapshot(std::exchange(data_, {}));
+  Result<StateMachine> backup =
+      load_snapshot(std::exchange(data_, {}), runtime_.get_versions().max);
   RETURN_IF_ERROR(backup);
   if (backup->get_state().cluster_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the backup holds no cluster");
@@ -84,6 +85,9 @@ void BackupReceiver::write_backup() {
 
 void BackupReceiver::queue_state(const ClusterState& backup) {
   RecordQueue& queue = log_.get_queue();
+  proto::LogEntry conversion;
+  conversion.set_raise_cluster_version(runtime_.get_versions().min);
+  queue.add_entry(std::move(conversion));
   for (proto::LogEntry& entry : encode_fleet(backup)) {
     // The processes may have restarted since the backup.
     if (entry.has_put_disk()) entry.mutable_put_disk()->clear_incarnation();

@@ -1,5 +1,6 @@
 #include "control/admin/change_writer.h"
 
+#include "common/check.h"
 #include "common/log.h"
 #include "common/quantities.h"
 #include "control/admin/key_service.h"
@@ -8,6 +9,7 @@
 #include "control/admin/retirement_check.h"
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/membership/cluster_version.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/settings.h"
 #include "rpc/client_key_set.h"
@@ -55,6 +57,19 @@ Result<> ChangeWriter::change_keys(const Request& request) {
   RETURN_IF_ERROR(records);
   proto::LogEntry entry = make_entry(request);
   *entry.mutable_merge_keys() = std::move(*records);
+  context_.queue.add_entry(std::move(entry));
+  return {};
+}
+
+Result<> ChangeWriter::finalize_upgrade(const Request& request,
+                                        const proto::ClusterStatus& status) {
+  const proto::UpgradeStatus upgrade = describe_upgrade(context_, status);
+  RETURN_IF_ERROR(check_finalization(upgrade, request.finalize_upgrade().is_forced()));
+  log_event(LogLevel::kInfo, "upgrade_finalized", "cluster_version={} is_forced={}",
+            upgrade.next_cluster_version(), request.finalize_upgrade().is_forced());
+  CHECK_LE(upgrade.next_cluster_version(), context_.runtime.get_versions().max);
+  proto::LogEntry entry = make_entry(request);
+  entry.set_raise_cluster_version(upgrade.next_cluster_version());
   context_.queue.add_entry(std::move(entry));
   return {};
 }

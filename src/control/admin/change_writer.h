@@ -21,6 +21,7 @@ class ChangeWriter {
 
   // The object that `request` changes has no other change in the log queue.
   Result<> queue_change(const proto::AdminRequest& request);
+  Result<> finalize_upgrade(const proto::AdminRequest& request, const proto::ClusterStatus& status);
 
  private:
   Result<> resize_volume(const proto::AdminRequest& request);

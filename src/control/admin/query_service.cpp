@@ -5,8 +5,10 @@
 #include "common/suggestion.h"
 #include "control/admin/disk_warnings.h"
 #include "control/admin/retirement_check.h"
+#include "control/admin/stop_check.h"
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/membership/cluster_version.h"
 #include "control/placement/placement.h"
 #include "rpc/validation.h"
 
@@ -159,6 +161,18 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
     case proto::AdminRequest::kListWaitingDisks:
       *reply.mutable_waiting_disks() = list_waiting_disks(state_, presence_, leader_->confirmer);
       return {};
+    case proto::AdminRequest::kGetUpgradeStatus:
+      if (leader_ == nullptr) break;
+      *reply.mutable_upgrade_status() = describe_upgrade(leader_->context, get_status());
+      return {};
+    case proto::AdminRequest::kCheckStop:
+      if (leader_ == nullptr) break;
+      return check_stop(
+                 leader_->context, get_leaderless_status(),
+                 [this](const Volume& volume) { return get_health(volume); }, request.check_stop())
+          .map([&](proto::StopVerdict verdict) {
+            *reply.mutable_stop_verdict() = std::move(verdict);
+          });
     case proto::AdminRequest::kGetBudget:
       *reply.mutable_budget() = describe_budget();
       return {};
@@ -401,6 +415,7 @@ HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status
   control.set_term(state_.term);
   control.set_log_index(state_.log_index);
   control.set_cluster_id(state_.cluster_id);
+  status.set_cluster_version(state_.cluster_version);
   processes_.describe_processes(status);
   HealthEvidence evidence = volume_evidence_;
   evidence.is_starting = presence_.is_starting();

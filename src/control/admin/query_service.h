@@ -51,6 +51,10 @@ class QueryService {
 
   proto::ClusterStatus get_status();
   proto::ClusterStatus get_leaderless_status();
+  bool is_starting() {
+    refresh_presence();
+    return presence_.is_starting();
+  }
 
  private:
   void refresh_presence();

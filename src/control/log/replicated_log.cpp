@@ -61,6 +61,8 @@ bool ReplicatedLog::check_position(const proto::LogPosition& position) {
 void ReplicatedLog::record_followed_term(DiskId disk, uint64_t term) {
   highest_followed_term_ = std::max(highest_followed_term_, term);
   const ClusterState& state = get_state();
+  if (state.cluster_version < runtime_.get_versions().min && state.disks.find(disk) != nullptr)
+    upgraded_disks_.insert(disk);
   if (term <= state.term) return;
   const bool is_own_disk =
       state.disks.find(disk) != nullptr && !is_omitted_from_restore(state, disk);
@@ -132,6 +134,13 @@ void ReplicatedLog::record_leader_heartbeat(uint64_t term) {
 
 std::string ReplicatedLog::describe_read_failure() const {
   if (position_file_.is_unreadable()) return "its log_position is unreadable; see its log";
+  if (!version_error_.empty()) return version_error_;
+  if (awaits_upgraded_servers()) {
+    return fmt::format(
+        "it converts the log of an earlier release once over half of the {} disks run this "
+        "release, and {} do",
+        leader_disk_count_, upgraded_disks_.size());
+  }
   if (!read_failure_time_ || runtime_.get_time() - *read_failure_time_ < kStallBound) return "";
   return "it cannot read the control log: " + read_error_;
 }
@@ -169,12 +178,15 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
   if (!result) {
     log_event(LogLevel::kError, "control_log_diverged", "index={} error=\"{}\"", state.log_index,
               result.error().message);
-    replace_state({});
+    if (result.error().code == ErrorCode::kFailedPrecondition)
+      version_error_ = result.error().message;
+    replace_state(StateMachine(runtime_.get_versions().max));
     return timer_->start(kDamageRetryInterval);
   }
   if (state.log_index < page.head.last_index) {
     return timer_->start(page.records.empty() ? kRetryInterval : 0s);
   }
+  version_error_.clear();
   // No leader can append to a truncated log, and its restore continues above every seen position.
   if (page.head.is_truncated || should_take_over(start_time)) {
     return take_over(page.head.is_truncated);
@@ -186,8 +198,10 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
 void ReplicatedLog::read_snapshot() {
   log_->read_snapshot(bind_callback<LogSnapshot>([this](const auto& snapshot) {
     if (!snapshot) return timer_->start(kLogPollInterval);
-    Result<StateMachine> machine = load_snapshot(snapshot->data);
+    Result<StateMachine> machine = load_snapshot(snapshot->data, runtime_.get_versions().max);
     if (!machine) {
+      if (machine.error().code == ErrorCode::kFailedPrecondition)
+        version_error_ = machine.error().message;
       log_event(LogLevel::kError, "control_snapshot_unusable", "index={} error=\"{}\"",
                 snapshot->index, machine.error().message);
       return timer_->start(kDamageRetryInterval);
@@ -244,11 +258,18 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
     }
     return false;
   }
+  if (awaits_upgraded_servers()) return false;
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0
                            : state.leader_name == options_.name && !is_leader_duplicate_;
   return has_no_other_leader ||
          takeover_policy_.should_take_over(read_start_time, summarize_heartbeats());
+}
+
+bool ReplicatedLog::awaits_upgraded_servers() const {
+  const ClusterState& state = get_state();
+  return state.cluster_id != 0 && state.cluster_version < runtime_.get_versions().min &&
+         !state.disks_by_index.empty() && 2 * upgraded_disks_.size() <= leader_disk_count_;
 }
 
 HeartbeatSummary ReplicatedLog::summarize_heartbeats() const {
@@ -291,6 +312,7 @@ void ReplicatedLog::take_over(bool is_truncated) {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);
     *cluster.mutable_settings() = options_.initial_settings;
+    queued.record.add_entries()->set_raise_cluster_version(runtime_.get_versions().max);
   } else if (state.cluster_id == 0 || is_discarded) {
     queued.record.add_entries()->mutable_clear_cluster();
   } else if (is_truncated || is_restored_term_too_low()) {
@@ -303,6 +325,8 @@ void ReplicatedLog::take_over(bool is_truncated) {
                 is_truncated ? "the log is a sole survivor's" : "a server has seen a lost term");
     });
   }
+  if (state.cluster_id != 0 && state.cluster_version < runtime_.get_versions().min)
+    queued.record.add_entries()->set_raise_cluster_version(runtime_.get_versions().min);
   success_time_ = runtime_.get_time();
   begin_append(std::move(queued), term, is_truncated);
 }

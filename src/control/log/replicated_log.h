@@ -7,11 +7,14 @@
 // - One log operation is in flight. An append of unknown outcome is resolved by reading it back.
 // - A takeover appends at the head that it has applied, so a leader knows the whole log.
 // - A controller never leads on a log that lacks a position that it or a server has seen.
+// - A controller never leads on a cluster version that it does not support. It raises a lower one,
+//   which cannot be undone, only once most of the servers run its release.
 // - A log that may lack committed records continues only as a restore of its own state.
 
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "control/controller_options.h"
 #include "control/log/durable_log.h"
@@ -96,6 +99,7 @@ class ReplicatedLog {
   void replace_state(StateMachine machine);
   Result<> apply_record(const proto::LogRecord& record);
   bool should_take_over(MonotonicTime read_start_time);
+  bool awaits_upgraded_servers() const;
   bool contains_seen_position() const;
   // Whether the lost history has used the terms in which an unconfirmed restore continues.
   bool is_restored_term_too_low() const;
@@ -114,7 +118,7 @@ class ReplicatedLog {
   const ControllerOptions& options_;
   std::unique_ptr<DurableLog> log_;
   Handlers handlers_;
-  StateMachine machine_;
+  StateMachine machine_{runtime_.get_versions().max};
   RecordQueue queue_;
   TakeoverPolicy takeover_policy_;
   std::unique_ptr<Timer> timer_;
@@ -141,6 +145,10 @@ class ReplicatedLog {
   // Of the first in a series of failed reads.
   std::optional<MonotonicTime> read_failure_time_;
   std::string read_error_;
+  // Why the log's cluster version is too high, until a read reaches the head.
+  std::string version_error_;
+  // The cluster's disks that were heard while its version was too low.
+  std::set<DiskId> upgraded_disks_;
   std::string_view step_down_reason_;
   uint64_t step_down_count_ = 0;
   uint32_t leader_disk_count_ = 0;

@@ -32,6 +32,7 @@ ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& opti
   self.set_name(options.name);
   self.set_state("up");
   self.set_version(get_product_version());
+  self.set_newest_cluster_version(runtime.get_versions().max);
   self.set_address(peer_addresses.at(options.index));
   self.set_dashboard_address(options.dashboard_address);
   peer_addresses.erase(peer_addresses.begin() + options.index);
@@ -107,6 +108,7 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
   entry.process.set_name(process.name());
   entry.process.set_state("up");
   entry.process.set_version(process.version());
+  entry.process.set_newest_cluster_version(process.newest_cluster_version());
 }
 
 void ProcessRegistry::handle_closed_connection(ConnectionId connection) {

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/quantities.h"
 #include "common/seeded_bug.h"
+#include "control/membership/cluster_version.h"
 #include "control/membership/last_copy_check.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/snapshot.h"
@@ -120,6 +121,7 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
                         state.term, state.log_index, registration.seen_position().term(),
                         registration.seen_position().index());
     }
+    RETURN_IF_ERROR(adopt_cluster_version(context_, registration.seen_cluster_version()));
     if (queued_placeholders_.contains(DiskId{copy.heartbeat().disk()})) return make_deferral();
     const Disk* disk = state.disks.find(DiskId{copy.heartbeat().disk()});
     if (disk == nullptr) return replace_disk(connection, copy);

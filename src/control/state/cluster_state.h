@@ -18,6 +18,7 @@
 #include "common/identifiers.h"
 #include "common/seeded_bug.h"
 #include "common/sequence_ranges.h"
+#include "common/version.h"
 #include "control/control_log.pb.h"
 #include "control/state/indexed_map.h"
 #include "rpc/admin.pb.h"
@@ -107,6 +108,8 @@ struct ServerRecord {
   std::string rack;
   // The machine, in lower case. Its servers fail together. See are_independent.
   std::string physical_host;
+  // That its last registered process supports.
+  ClusterVersion newest_cluster_version = 0;
   proto::ServerMode mode = proto::MODE_ACTIVE;
   // In MODE_REMOVED: the server was absent at its removal, so a new disk may take over the name.
   bool is_replaceable = false;
@@ -218,6 +221,8 @@ struct TermRecord {
 struct ClusterState {
   // 0 until the first leader has created the cluster.
   uint64_t cluster_id = 0;
+  ClusterVersion cluster_version = 0;
+  std::set<DiskId> test_report_disks;  // See kTestVersion.
   // The last applied record, and the leader that wrote it.
   uint64_t log_index = 0;
   uint64_t term = 0;

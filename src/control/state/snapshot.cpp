@@ -55,6 +55,7 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   description.set_name(disk.server->name);
   description.set_zone(disk.server->zone);
   description.set_rack(disk.server->rack);
+  description.set_newest_cluster_version(disk.server->newest_cluster_version);
   description.set_loop_index(disk.loop_index);
   description.set_address(disk.address);
   description.set_fill_address(disk.fill_address);
@@ -117,6 +118,10 @@ proto::ClusterEntry encode_cluster(const ClusterState& state) {
 
 std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   std::vector<proto::LogEntry> entries;
+  if (state.cluster_version != 0)
+    entries.emplace_back().set_raise_cluster_version(state.cluster_version);
+  for (const DiskId disk : state.test_report_disks)
+    entries.emplace_back().set_add_test_report(to_integer(disk));
   for (const Disk* disk : state.disks_by_index) {
     *entries.emplace_back().mutable_put_disk() = encode_disk(*disk);
     if (disk->is_lost) entries.emplace_back().set_lose_disk(to_integer(disk->id));
@@ -216,8 +221,8 @@ void SnapshotWriter::flush_record() {
   record_.Clear();
 }
 
-Result<StateMachine> load_snapshot(std::string_view data) {
-  StateMachine machine;
+Result<StateMachine> load_snapshot(std::string_view data, ClusterVersion newest_version) {
+  StateMachine machine(newest_version);
   proto::LogRecord record;
   ByteSpan bytes = std::as_bytes(std::span(data));
   while (true) {

@@ -50,6 +50,7 @@ class SnapshotWriter {
   std::string data_;
 };
 
-Result<StateMachine> load_snapshot(std::string_view data);
+Result<StateMachine> load_snapshot(std::string_view data,
+                                   ClusterVersion newest_version = kTestVersion);
 
 }  // namespace buddy

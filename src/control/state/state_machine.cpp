@@ -257,6 +257,14 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kClearCluster:
       clear_cluster();
       break;
+    case Entry::kRaiseClusterVersion:
+      return raise_cluster_version(entry.raise_cluster_version());
+    case Entry::kAddTestReport:
+      if (state_.cluster_version >= kTestVersion) {
+        state_.test_report_disks.insert(DiskId{entry.add_test_report()});
+        break;
+      }
+      [[fallthrough]];
     case Entry::CHANGE_NOT_SET:
       return make_error(ErrorCode::kDamaged, "record {} has an entry of an unknown kind",
                         state_.log_index);
@@ -455,6 +463,7 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   server.rack = description.rack();
   server.zone_index = intern_name(state_.zone_names, server.zone);
   server.rack_index = intern_name(state_.rack_names, server.zone + "/" + server.rack);
+  server.newest_cluster_version = description.newest_cluster_version();
   server.physical_host = get_physical_host(description);
   server.host_index =
       state_.host_indexes.try_emplace(server.physical_host, state_.host_indexes.size())
@@ -556,6 +565,18 @@ void StateMachine::store_limit(Disk& disk, VolumeId volume, std::optional<Sequen
   } else if (disk.watermark_limits.erase(volume) > 0) {
     state_.limited_copies.erase({volume, disk.id});
   }
+}
+
+Result<> StateMachine::raise_cluster_version(ClusterVersion version) {
+  if (version > newest_version_) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the cluster version is {}, but this release supports at most {}: a "
+                      "finalized upgrade cannot be taken back",
+                      version, newest_version_);
+  }
+  state_.cluster_version = std::max(state_.cluster_version, version);
+  changes_.are_settings_changed = true;
+  return {};
 }
 
 void StateMachine::set_server_mode(const proto::ServerModeEntry& entry) {

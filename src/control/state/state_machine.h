@@ -40,6 +40,10 @@ struct StateChanges {
 
 class StateMachine {
  public:
+  // A record that raises the cluster version above `newest_version` fails with kFailedPrecondition.
+  explicit StateMachine(ClusterVersion newest_version) : newest_version_(newest_version) {}
+  StateMachine() = default;
+
   const ClusterState& get_state() const { return state_; }
 
   // Applies the record that follows the state's log_index. After an error the state is unusable.
@@ -69,6 +73,7 @@ class StateMachine {
   void restore_lost_disk(Disk& disk);
   Result<> put_damage(const proto::DamageEntry& entry);
   Result<> set_watermark_limit(const proto::WatermarkLimitEntry& entry);
+  Result<> raise_cluster_version(ClusterVersion version);
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
   void restore_cluster(const proto::ClusterEntry& entry);
@@ -90,6 +95,7 @@ class StateMachine {
   void erase_unneeded_lost_copies(Volume& volume);
   void set_primary(Volume& volume, DiskId primary);
 
+  ClusterVersion newest_version_ = kTestVersion;
   ClusterState state_;
   StateChanges changes_;
   std::function<void(const Volume&)> volume_observer_;

@@ -81,6 +81,7 @@ Deployment::Deployment(ClusterOptions options)
   }
   add_gateways();
   administrator_host_ = &world_.add_host("administrator");
+  administrator_host_->set_versions(kTestReleaseVersions);
   administrator_ = std::make_unique<SimulatedAdministrator>(
       *administrator_host_, controller_addresses_, kClusterCredential);
 }
@@ -181,9 +182,10 @@ void Deployment::wipe_control_plane(const std::function<void()>& on_log_final,
   survivor.head = {get_state().term, surviving_record_count, surviving_record_count > 0};
   log_.restore_state(std::move(survivor));
   // The old one would ignore leaders with lower terms.
-  administrator_ = std::make_unique<SimulatedAdministrator>(
-      world_.add_host(fmt::format("administrator-{}", world_.get_hosts().size())),
-      controller_addresses_, kClusterCredential);
+  SimulatedHost& host = world_.add_host(fmt::format("administrator-{}", world_.get_hosts().size()));
+  host.set_versions(kTestReleaseVersions);
+  administrator_ =
+      std::make_unique<SimulatedAdministrator>(host, controller_addresses_, kClusterCredential);
   for (SimulatedController& controller : controllers_) controller.start();
 }
 

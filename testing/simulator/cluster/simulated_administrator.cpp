@@ -122,6 +122,12 @@ proto::AdminRequest make_mode_request(const std::string& server_name, proto::Ser
   return request;
 }
 
+proto::AdminRequest make_finalize_request(bool is_forced) {
+  proto::AdminRequest request;
+  request.mutable_finalize_upgrade()->set_is_forced(is_forced);
+  return request;
+}
+
 proto::AdminRequest make_budget_request(uint64_t server_bytes_per_second) {
   proto::AdminRequest request;
   request.mutable_update_settings()->set_server_bytes_per_second(server_bytes_per_second);

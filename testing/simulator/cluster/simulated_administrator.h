@@ -51,6 +51,7 @@ proto::AdminRequest make_create_request(const std::string& name, uint64_t size_b
 proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_bytes);
 proto::AdminRequest make_delete_request(const std::string& name);
 proto::AdminRequest make_mode_request(const std::string& server_name, proto::ServerMode mode);
+proto::AdminRequest make_finalize_request(bool is_forced);
 proto::AdminRequest make_budget_request(uint64_t server_bytes_per_second);
 
 }  // namespace buddy

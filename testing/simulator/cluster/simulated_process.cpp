@@ -35,6 +35,13 @@ void SimulatedProcess::lose_power() {
   kill();
 }
 
+void SimulatedProcess::install_release(VersionRange versions) {
+  const bool was_running = is_running_;
+  if (was_running) kill();
+  host_.set_versions(versions);
+  if (was_running) start();
+}
+
 void SimulatedProcess::destroy_host() {
   is_destroyed_ = true;
   lose_power();

@@ -32,6 +32,8 @@ class SimulatedProcess {
   // SIGKILL.
   void kill();
   void lose_power();
+  // Kills the process if it runs, and starts it again with a release that has `versions`.
+  void install_release(VersionRange versions);
   // A power loss after which start() does nothing.
   void destroy_host();
   bool is_destroyed() const { return is_destroyed_; }

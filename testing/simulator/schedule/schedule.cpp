@@ -5,6 +5,7 @@
 #include "replication/reconfiguration/damaged_tail.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/lineage_workload.h"
+#include "simulator/schedule/release_mixer.h"
 #include "simulator/schedule/restore_faults.h"
 #include "simulator/schedule/workload.h"
 
@@ -17,6 +18,8 @@ constexpr Duration kRegistrationTimeout = 10s;
 constexpr Duration kRequestTimeout = 60s;
 constexpr std::string_view kVouchAdvice = "run `buddy vouch` if";
 constexpr double kRestoreProbability = 0.15;
+// The seeds that are multiples of this mix releases.
+constexpr uint64_t kMixedReleasePeriod = 5;
 
 template <typename Value>
 Value select_value(Random& random, std::initializer_list<Value> values) {
@@ -154,6 +157,9 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
   Random& random = cluster.get_world().get_random();
   cluster.set_sample_probabilities(/*for_acknowledgements=*/0.01, /*for_records=*/0.2);
   randomize_environment(cluster);
+  const bool mixes_releases =
+      !holds_faults && cluster.get_options().seed % kMixedReleasePeriod == 0;
+  if (mixes_releases) cluster.get_world().set_new_host_versions(kTestReleaseVersions);
   Workload workload(cluster);
   RETURN_IF_ERROR(create_volumes(cluster, workload));
 
@@ -168,6 +174,8 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
       injector.hold_faults(StallChecker::kStallBound + 500ms);
     }
   } else {
+    std::optional<ReleaseMixer> mixer;
+    if (mixes_releases) mixer.emplace(cluster);
     cluster.run_for(random.generate_between(5s, 30s));
   }
   cluster.check_all_copies();

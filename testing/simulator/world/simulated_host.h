@@ -47,6 +47,10 @@ class SimulatedHost final : public Runtime {
   const std::string& get_process_id() const { return process_id_; }
   const SimulatedNetwork& get_network() const { return network_; }
 
+  // Installs another release. No process may be running.
+  void set_versions(VersionRange versions) { versions_ = versions; }
+
+  VersionRange get_versions() const override { return versions_; }
   MonotonicTime get_time() override;
   WallTime get_wall_time() override { return WallTime(queue_.get_time()); }
   Duration get_busy_time() override { return group_.get_busy_time(); }
@@ -72,6 +76,7 @@ class SimulatedHost final : public Runtime {
   EventQueue::Group group_;
   SimulatedDisk disk_;
   bool is_powered_ = true;
+  VersionRange versions_ = kReleaseVersions;
 
   // The clock read `reference_clock_` at the true time `reference_time_`.
   MonotonicTime reference_clock_;
