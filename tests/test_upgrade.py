@@ -122,7 +122,8 @@ def test_released_store_is_unchanged_until_its_server_is_admitted(create_cluster
     # cluster's leader refuses the servers.
     cluster.start(*servers)
     cluster.start(*cluster.get_processes("etcd"), *cluster.get_processes("controller"))
-    wait_until(lambda: count_log_lines(cluster, "server", "registration_refused") > 2 * len(servers),
+    refusal_count = 2 * len(servers)
+    wait_until(lambda: count_log_lines(cluster, "server", "registration_refused") > refusal_count,
                "the servers have been refused repeatedly")
     cluster.stop(*servers)
     assert [path.read_bytes() for path in list_stores(cluster)] == contents
