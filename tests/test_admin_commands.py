@@ -52,6 +52,7 @@ def test_global_options_work_in_any_position(cluster):
         assert "server_bytes_per_second" in json.loads(run_buddy(*arguments).stdout)
 
 
+@pytest.mark.quick
 def test_settings_survive_the_loss_of_the_leader(cluster):
     zone_budget = cluster.run_json("budget", "show")["zone_bytes_per_second"]
     cluster.run("budget", "set", "--server", "10MiB/s", "--rack", "0")
@@ -70,7 +71,7 @@ def test_settings_survive_the_loss_of_the_leader(cluster):
 
 def test_unusable_cluster_gets_a_clear_error(cluster, create_cluster):
     gateway_config = cluster.directory / "config/gateway/gateway-1.toml"
-    assert "client key" in cluster.run_failing("status", "--config", gateway_config)
+    assert "has the role gateway" in cluster.run_failing("status", "--config", gateway_config)
 
     stopped = create_cluster("--no-start")
     controller = stopped.get_processes()["controller-1"]

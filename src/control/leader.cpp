@@ -1,6 +1,7 @@
 #include "control/leader.h"
 
 #include "common/log.h"
+#include "control/admin/key_service.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
 
@@ -25,10 +26,11 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
                const QueryService::Sources& sources)
     : context_(runtime, log, monitor, connections),
       sessions_(context_),
+      log_verifier_(context_, sessions_, sources.processes),
       placement_(context_),
       registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
       reconfigurator_(context_, sessions_, placement_, verifier_),
-      routes_(context_, subscriptions),
+      routes_(context_, subscriptions, log_verifier_),
       copies_(context_, sessions_, placement_, reconfigurator_, routes_, volume_statistics_),
       creator_(context_, placement_),
       confirmer_(context_, sessions_, registrar_, creator_),
@@ -37,9 +39,9 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
       query_sources_{context_,           registrar_, confirmer_, traffic_,
-                     volume_statistics_, gateways_,  planner_},
+                     volume_statistics_, gateways_,  planner_,   log_verifier_},
       queries_(sources, &query_sources_),
-      admin_(context_, change_writer_, creator_, lineages_, queries_),
+      admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_),
       settings_timer_(runtime.create_timer([this] {
         for (const Disk* disk : context_.state.disks_by_index) send_settings(*disk);
       })),
@@ -71,9 +73,22 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   }
 }
 
+void Leader::handle_test_report(ConnectionId connection) {
+  const Disk* sender = sessions_.find_disk(connection);
+  if (sender == nullptr || context_.state.test_report_disks.contains(sender->id)) return;
+  log_event(LogLevel::kInfo, "test_report_received", "server={}", sender->server->name);
+  proto::LogEntry entry;
+  entry.set_add_test_report(to_integer(sender->id));
+  context_.queue.add_entry(std::move(entry));
+}
+
 void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
   routes_.handle_request(connection, request);
   volume_statistics_.record_client_stalls(request, context_.runtime.get_time());
+}
+
+void Leader::handle_revocations(const proto::KeyRecords& records) {
+  recover_revocations(context_, records);
 }
 
 void Leader::handle_admin_request(ConnectionId connection, proto::AdminRequest request) {
@@ -203,6 +218,7 @@ void Leader::send_settings(const Disk& disk) {
   settings.set_scrub_bytes_per_second(cluster_settings.scrub_bytes_per_second());
   settings.set_is_latency_feedback_disabled(!cluster_settings.is_latency_feedback_enabled());
   settings.set_is_recopy_paused(std::ranges::min(get_budgets(cluster_settings)) == 0);
+  settings.set_cluster_version(context_.state.cluster_version);
   settings.set_server_wait_seconds(cluster_settings.server_wait_seconds());
   const std::string bytes = settings.SerializeAsString();
   if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;

@@ -22,7 +22,9 @@ class Leader {
   QueryService& get_queries() { return queries_; }
 
   void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
+  void handle_test_report(ConnectionId connection);
   void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
+  void handle_revocations(const proto::KeyRecords& records);
   void handle_admin_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
   void handle_state_changes(const StateChanges& changes);
@@ -43,6 +45,7 @@ class Leader {
 
   LeaderContext context_;
   ServerSessions sessions_;
+  LogVerifier log_verifier_;
   Placement placement_;
   Registrar registrar_;
   DamageRecorder damage_{context_, sessions_};

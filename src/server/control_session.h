@@ -13,7 +13,7 @@
 namespace buddy {
 
 // What becomes of a store that this process may no longer use.
-enum class StoreDisposal { kReopen, kQuarantine };
+enum class StoreDisposal { kReopen, kConvert, kQuarantine };
 
 // A server's session with the controllers: registration, heartbeats and outgoing batches. It
 // also remembers, durably, the cluster and the highest control-log position that it has seen.
@@ -27,6 +27,7 @@ class ControlSession {
     // Adds the server's state to a heartbeat, and to a batch that is about to leave.
     std::function<void(proto::Heartbeat&)> complete_heartbeat;
     std::function<void(proto::ServerMessage&)> complete_batch;
+    std::function<void(const proto::KeyRecords&)> on_revocations;
   };
 
   ControlSession(Runtime& runtime, const ServerOptions& options, Store& store, Handlers handlers);
@@ -44,6 +45,9 @@ class ControlSession {
   bool is_mass_failover() const { return batch_timer_.is_mass_failover(); }
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
+  void send_revocations(const proto::KeyRecords& records) {
+    connection_->send_to_leader(FrameType::kRevocations, records);
+  }
 
   // The owner record has room for this, too. Saving it requires is_accepted().
   ScrubPosition get_scrub_position() const { return record_.scrub_position; }
@@ -65,6 +69,7 @@ class ControlSession {
     ScrubPosition scrub_position;
     uint64_t capacity_bytes = 0;
     uint64_t is_empty_start = 0;  // See RegisterReply.
+    uint64_t cluster_version = 0;
   };
 
   static DurableRecord load_record(const Store& store);
@@ -74,7 +79,9 @@ class ControlSession {
   void send_batch();
   void handle_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
+  void enable_cluster_version(ClusterVersion version);
   void remember_position(const proto::ControllerMessage& message);
+  void remember_announced_index();
   proto::LogPosition get_seen_position() const;
   void save_record();
 

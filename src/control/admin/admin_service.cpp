@@ -1,6 +1,9 @@
 #include "control/admin/admin_service.h"
 
+#include "control/admin/audit_log.h"
+#include "control/admin/key_service.h"
 #include "control/admin/request_ticket.h"
+#include "rpc/timing.h"
 
 namespace buddy {
 namespace {
@@ -12,15 +15,28 @@ constexpr size_t kCallOverheadBytes = 4 * kKiB;
 constexpr size_t kMaxQueuedRecordCount = 2;
 constexpr Duration kRetryInterval = 5ms;
 
+bool is_log_trusted_by(const Request& request) {
+  return request.confirm_restore().names().is_all();
+}
+
+// The exceptions show an outage, let failovers continue, or end the wait of the other requests.
+bool needs_verified_log(const Request& request) {
+  return !request.has_get_status() && !request.has_list_servers() &&
+         !request.has_list_waiting_disks() && !request.has_vouch_for_disks() &&
+         !is_log_trusted_by(request);
+}
+
 }  // namespace
 
 AdminService::AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
-                           LineageService& lineages, QueryService& queries)
+                           LineageService& lineages, QueryService& queries,
+                           LogVerifier& log_verifier)
     : context_(context),
       changes_(changes),
       creator_(creator),
       lineages_(lineages),
       queries_(queries),
+      log_verifier_(log_verifier),
       backups_(context.log, context.connections),
       timer_(context.runtime.create_timer([this] { execute_waiting_calls(); })) {}
 
@@ -33,7 +49,8 @@ void AdminService::handle_request(ConnectionId connection, Request request) {
                    waiting_calls_.size()));
   }
   waiting_bytes_ += size_bytes;
-  waiting_calls_.push_back({connection, std::move(request), size_bytes});
+  waiting_calls_.push_back(
+      {connection, std::move(request), size_bytes, context_.runtime.get_time()});
   timer_->start(0s);
 }
 
@@ -44,9 +61,17 @@ void AdminService::handle_closed_connection(ConnectionId connection) {
 
 void AdminService::execute_waiting_calls() {
   if (context_.log.is_leadership_confirmed()) {
-    waiting_calls_.remove_if([this](const Call& call) {
-      if (must_wait(call.request)) return false;
-      if (const Result<> result = execute_call(call); !result) send_result(call, result);
+    const Result<> verification = log_verifier_.check_log();
+    const MonotonicTime now = context_.runtime.get_time();
+    waiting_calls_.remove_if([&](const Call& call) {
+      const bool is_blocked = !verification && needs_verified_log(call.request);
+      // A change with a ticket may have been applied, or may still be, so it cannot be refused.
+      if (is_blocked ? call.request.has_ticket() || now < call.arrival_time + kReconnectTimeout
+                     : must_wait(call.request)) {
+        return false;
+      }
+      const Result<> result = is_blocked ? verification : execute_call(call);
+      if (!result) send_result(call, result);
       waiting_bytes_ -= call.size_bytes;
       return true;
     });
@@ -57,6 +82,8 @@ void AdminService::execute_waiting_calls() {
 bool AdminService::must_wait(const Request& request) const {
   if (!request.has_ticket()) return false;
   if (pending_request_ids_.contains(request.request_id())) return true;
+  // A running program of the previous release may not have connected yet.
+  if (request.has_finalize_upgrade() && queries_.is_starting()) return true;
   if (request.has_create_volumes()) {
     return context_.queue.get_record_count() >= kMaxQueuedRecordCount ||
            creator_.is_awaiting_disks() || creator_.has_changing_parent(request.create_volumes());
@@ -80,6 +107,11 @@ Result<> AdminService::execute_call(const Call& call) {
           context_.state.cluster_id);
     }
     send_result(call, {});
+  } else if (request.has_list_keys()) {
+    proto::AdminReply reply;
+    reply.set_request_id(request.request_id());
+    *reply.mutable_key_report() = report_keys(context_, request.list_keys());
+    context_.connections.send_message(call.connection, FrameType::kAdminReply, reply);
   } else if (request.has_read_backup()) {
     if (context_.state.disks_by_index.empty()) {
       return make_error(
@@ -103,7 +135,11 @@ Result<> AdminService::execute_change(const Call& call) {
     send_change_reply(call);
   } else {
     RETURN_IF_ERROR(check_ticket(context_.state, request));
-    const Result<> result = changes_.queue_change(request);
+    if (is_log_trusted_by(request)) log_verifier_.trust_log();
+    const Result<> result = request.has_finalize_upgrade()
+                                ? changes_.finalize_upgrade(request, queries_.get_status())
+                                : changes_.queue_change(request);
+    log_admin_change(request, result);
     if (!result) context_.queue.add_entry(make_refusal_entry(request, result.error()));
     pending_request_ids_.insert(request.request_id());
     if (is_cluster_change(request)) has_pending_cluster_change_ = true;
@@ -140,7 +176,7 @@ void AdminService::send_result(const Call& call, const Result<>& result) {
 void AdminService::send_change_reply(const Call& call) {
   const Request& request = call.request;
   if (request.has_delete_volume() || request.has_vouch_for_disks() ||
-      request.has_clear_saved_tails() || request.has_confirm_restore())
+      request.has_clear_saved_tails() || request.has_confirm_restore() || request.has_change_keys())
     return send_result(call, {});
   if (request.has_create_volumes()) {
     return creator_.call_when_started(
@@ -165,6 +201,8 @@ void AdminService::send_changed_object(const Call& call) {
     query.mutable_show_volume()->set_name(*name);
   } else if (request.has_set_server_mode()) {
     query.mutable_list_servers()->set_name(request.set_server_mode().name());
+  } else if (request.has_finalize_upgrade()) {
+    query.mutable_get_upgrade_status();
   } else {
     query.mutable_update_settings();
   }

@@ -1,6 +1,7 @@
 #include "control/admin/backup_receiver.h"
 
 #include "common/log.h"
+#include "control/admin/audit_log.h"
 #include "control/restore/restored_cluster.h"
 
 namespace buddy {
@@ -61,11 +62,13 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
   data_ += chunk.data();
   if (data_.size() < chunk.total_bytes()) return {};
 
-  Result<StateMachine> backup = load_snapshot(std::exchange(data_, {}));
+  Result<StateMachine> backup =
+      load_snapshot(std::exchange(data_, {}), runtime_.get_versions().max);
   RETURN_IF_ERROR(backup);
   if (backup->get_state().cluster_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the backup holds no cluster");
   }
+  log_admin_change(request, {});
   backup_ = std::move(*backup);
   request_id_ = request.request_id();
   write_timer_->start(std::max<Duration>(reconnect_deadline_ - runtime_.get_time(), 0s));
@@ -82,6 +85,9 @@ void BackupReceiver::write_backup() {
 
 void BackupReceiver::queue_state(const ClusterState& backup) {
   RecordQueue& queue = log_.get_queue();
+  proto::LogEntry conversion;
+  conversion.set_raise_cluster_version(runtime_.get_versions().min);
+  queue.add_entry(std::move(conversion));
   for (proto::LogEntry& entry : encode_fleet(backup)) {
     // The processes may have restarted since the backup.
     if (entry.has_put_disk()) entry.mutable_put_disk()->clear_incarnation();

@@ -1,12 +1,15 @@
 #include "control/admin/change_writer.h"
 
+#include "common/check.h"
 #include "common/log.h"
 #include "common/quantities.h"
+#include "control/admin/key_service.h"
 #include "control/admin/query_service.h"
 #include "control/admin/request_ticket.h"
 #include "control/admin/retirement_check.h"
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/membership/cluster_version.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/settings.h"
 #include "rpc/validation.h"
@@ -44,7 +47,30 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_vouch_for_disks()) return vouch_for_disks(request);
   if (request.has_clear_saved_tails()) return clear_saved_tails(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
+  if (request.has_change_keys()) return change_keys(request);
   return update_settings(request);
+}
+
+Result<> ChangeWriter::change_keys(const Request& request) {
+  auto records = plan_key_change(context_, request.change_keys(), request.key_name());
+  RETURN_IF_ERROR(records);
+  proto::LogEntry entry = make_entry(request);
+  *entry.mutable_merge_keys() = std::move(*records);
+  context_.queue.add_entry(std::move(entry));
+  return {};
+}
+
+Result<> ChangeWriter::finalize_upgrade(const Request& request,
+                                        const proto::ClusterStatus& status) {
+  const proto::UpgradeStatus upgrade = describe_upgrade(context_, status);
+  RETURN_IF_ERROR(check_finalization(upgrade, request.finalize_upgrade().is_forced()));
+  log_event(LogLevel::kInfo, "upgrade_finalized", "cluster_version={} is_forced={}",
+            upgrade.next_cluster_version(), request.finalize_upgrade().is_forced());
+  CHECK_LE(upgrade.next_cluster_version(), context_.runtime.get_versions().max);
+  proto::LogEntry entry = make_entry(request);
+  entry.set_raise_cluster_version(upgrade.next_cluster_version());
+  context_.queue.add_entry(std::move(entry));
+  return {};
 }
 
 Result<> ChangeWriter::resize_volume(const Request& request) {

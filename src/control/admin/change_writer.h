@@ -21,6 +21,7 @@ class ChangeWriter {
 
   // The object that `request` changes has no other change in the log queue.
   Result<> queue_change(const proto::AdminRequest& request);
+  Result<> finalize_upgrade(const proto::AdminRequest& request, const proto::ClusterStatus& status);
 
  private:
   Result<> resize_volume(const proto::AdminRequest& request);
@@ -32,6 +33,7 @@ class ChangeWriter {
   Result<> clear_saved_tails(const proto::AdminRequest& request);
   Result<> vouch_for_disks(const proto::AdminRequest& request);
   Result<> set_server_mode(const proto::AdminRequest& request);
+  Result<> change_keys(const proto::AdminRequest& request);
   Result<> update_settings(const proto::AdminRequest& request);
 
   LeaderContext& context_;

@@ -6,6 +6,7 @@
 #include "control/admin/volume_health.h"
 #include "control/leader_context.h"
 #include "control/membership/fleet_statistics.h"
+#include "control/membership/log_verifier.h"
 #include "control/membership/process_registry.h"
 #include "control/membership/registrar.h"
 #include "control/membership/volume_gateways.h"
@@ -32,6 +33,7 @@ class QueryService {
     const VolumeStatistics& volumes;
     const VolumeGateways& gateways;
     RecoveryPlanner& planner;
+    const LogVerifier& log_verifier;
   };
 
   struct Sources {
@@ -51,6 +53,10 @@ class QueryService {
 
   proto::ClusterStatus get_status();
   proto::ClusterStatus get_leaderless_status();
+  bool is_starting() {
+    refresh_presence();
+    return presence_.is_starting();
+  }
 
  private:
   void refresh_presence();

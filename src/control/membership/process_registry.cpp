@@ -35,6 +35,7 @@ ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& opti
   self.set_name(options.name);
   self.set_state("up");
   self.set_version(get_product_version());
+  self.set_newest_cluster_version(runtime.get_versions().max);
   self.set_address(peer_addresses.at(options.index));
   self.set_dashboard_address(options.dashboard_address);
   peer_addresses.erase(peer_addresses.begin() + options.index);
@@ -70,6 +71,7 @@ void ProcessRegistry::send_report() {
   self.set_reachable_disk_count(log_.summarize_heartbeats().own_disk_count);
   self.set_reachable_gateway_count(static_cast<uint32_t>(std::ranges::count_if(
       gateways_, [this](const auto& entry) { return is_connected(entry.second); })));
+  *own_report_.mutable_seen_position() = log_.get_seen_position();
   send_to_peers(FrameType::kProcessReport, own_report_);
   track_missing_peers();
 
@@ -88,11 +90,13 @@ void ProcessRegistry::send_report() {
 }
 
 void ProcessRegistry::handle_report(ConnectionId connection, const Principal& peer,
-                                    proto::ProcessStatus process) {
+                                    proto::ProcessReport report) {
   const MonotonicTime now = runtime_.get_time();
+  proto::ProcessStatus& process = *report.mutable_process();
   if (process.role() == "controller" && has_right(peer, Right::kActAsController)) {
     const auto entry = controllers_.find(process.address());
-    if (entry != controllers_.end()) entry->second = {std::move(process), connection, now};
+    if (entry != controllers_.end())
+      entry->second = {std::move(process), connection, now, report.seen_position()};
     return;
   }
   if (!validate_name("name", process.name()) || !validate_name("version", process.version()) ||
@@ -102,13 +106,14 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
   }
   if (gateway_names_.try_emplace(connection, process.name()).first->second != process.name())
     return;
-  // A client key vouches for nothing else.
+  // A gateway's key vouches for nothing else.
   Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
   entry.process.set_role("gateway");
   entry.process.set_name(process.name());
   entry.process.set_address(process.address());
   entry.process.set_state("up");
   entry.process.set_version(process.version());
+  entry.process.set_newest_cluster_version(process.newest_cluster_version());
 }
 
 void ProcessRegistry::handle_closed_connection(ConnectionId connection) {
@@ -215,6 +220,14 @@ Result<proto::ProcessStatus> ProcessRegistry::find_gateway(const std::string& na
     return make_error(ErrorCode::kInvalidArgument, "pass --gateway with one of {}", known);
   }
   return make_error(ErrorCode::kNotFound, "gateway '{}' has not connected, unlike {}", name, known);
+}
+
+bool ProcessRegistry::have_all_controllers_verified() const {
+  return std::ranges::all_of(controllers_, [this](const auto& entry) {
+    const proto::LogPosition& position = entry.second.seen_position;
+    return is_connected(entry.second) && position.term() != 0 &&
+           contains_position(log_.get_state(), position);
+  });
 }
 
 bool ProcessRegistry::has_library_client() const {

@@ -218,6 +218,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kSetAbsence:
       set_absence(state_, entry.set_absence());
       break;
+    case Entry::kMergeKeys:
+      state_.keys.merge(entry.merge_keys());
+      changes_.are_keys_changed = true;
+      break;
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
@@ -242,6 +246,14 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kClearCluster:
       clear_cluster();
       break;
+    case Entry::kRaiseClusterVersion:
+      return raise_cluster_version(entry.raise_cluster_version());
+    case Entry::kAddTestReport:
+      if (state_.cluster_version >= kTestVersion) {
+        state_.test_report_disks.insert(DiskId{entry.add_test_report()});
+        break;
+      }
+      [[fallthrough]];
     case Entry::CHANGE_NOT_SET:
       return make_error(ErrorCode::kDamaged, "record {} has an entry of an unknown kind",
                         state_.log_index);
@@ -435,6 +447,7 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   server.rack = description.rack();
   server.zone_index = intern_name(state_.zone_names, server.zone);
   server.rack_index = intern_name(state_.rack_names, server.zone + "/" + server.rack);
+  server.newest_cluster_version = description.newest_cluster_version();
   server.physical_host = get_physical_host(description);
   server.host_index =
       state_.host_indexes.try_emplace(server.physical_host, state_.host_indexes.size())
@@ -538,6 +551,18 @@ void StateMachine::store_limit(Disk& disk, VolumeId volume, std::optional<Sequen
   }
 }
 
+Result<> StateMachine::raise_cluster_version(ClusterVersion version) {
+  if (version > newest_version_) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the cluster version is {}, but this release supports at most {}: a "
+                      "finalized upgrade cannot be taken back",
+                      version, newest_version_);
+  }
+  state_.cluster_version = std::max(state_.cluster_version, version);
+  changes_.are_settings_changed = true;
+  return {};
+}
+
 void StateMachine::set_server_mode(const proto::ServerModeEntry& entry) {
   const auto server_entry = state_.servers.find(entry.name());
   if (server_entry == state_.servers.end()) return;
@@ -600,7 +625,7 @@ void StateMachine::clear_cluster() {
   cleared.leader_name = state_.leader_name;
   cleared.recent_terms = state_.recent_terms;
   state_ = std::move(cleared);
-  changes_ = {};
+  changes_ = {.are_keys_changed = true};
 }
 
 Volume* StateMachine::begin_change(VolumeId id, bool is_route_changed) {
