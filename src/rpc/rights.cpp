@@ -53,6 +53,7 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kListWaitingDisks:
     case Request::kGetUpgradeStatus:
     case Request::kCheckStop:
+    case Request::kFindGateway:
       return Right::kInspect;
     case Request::kUpdateSettings:
       return request.update_settings().ByteSizeLong() == 0 ? Right::kInspect : Right::kAdminister;
