@@ -292,3 +292,14 @@ Step 1 is small and lands first. Steps 0 and 8 do not need it. Steps 2 to 7 and 
 
 Last, measure the goal with every leader in the cut zone: on one machine, in the fleet simulator, and on separate machines. If cells of 250 miss it, look first at etcd's election, which took
 50 to 600 ms in the model and which cells do not shorten. The slowest of several cells then sets the 99th percentile, so expect the upper end of the modelled range.
+
+## Review
+
+A second reader checked the arguments for names, shares and restores by hand, and found no flaw in them. Step 0 must still confirm that. These points change the design:
+
+1. **An import must not escape the budget.** It crosses the same zone links as re-copy, and 40 cells at 100 MiB/s would add 3.9 GiB/s (computed) to a heal. Its reads take their rate from the
+   target cell's share, at the priority of a clone's copy.
+2. **An import must resume.** 500 GB take 80 minutes at 100 MiB/s (computed), so one that starts again after each failover or move may never end. It continues after the highest block that it has written.
+3. **Idle shares follow the cells' sizes,** not their number. An existing cluster of 2,000 servers that gains a cell of 250 would otherwise begin a zone's heal with half of the budget.
+4. **Measure the elections before building on an etcd per cell.** The 99th percentile is the slowest of eight takeovers, and one alone took up to 0.75 s in the model. So step 8 comes first, and may reverse that choice.
+5. `LogVerifier::check_log` walks all disks for each batch of lookups while a controller is absent, which is during every zone outage. It needs a counter before the goal is measured.
