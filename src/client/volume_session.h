@@ -152,9 +152,9 @@ class VolumeSession final : public ServerLink::User,
 
   uint64_t connection_number_;
   Sequence acknowledged_sequence_ = 0;  // See ClientRequest.
-  uint64_t read_count_ = 0;     // The highest of this epoch's replies.
-  uint64_t table_version_ = 0;  // The latest known one, which the next change expects.
-  ClientWait client_wait_;      // Of the oldest control request.
+  uint64_t read_count_ = 0;             // The highest of this epoch's replies.
+  uint64_t table_version_ = 0;          // The latest known one, which the next change expects.
+  ClientWait client_wait_;              // Of the oldest control request.
   MonotonicTime next_contest_report_time_{};
 
   RequestQueue queue_;
