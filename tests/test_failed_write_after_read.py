@@ -9,7 +9,6 @@ from subprocess import PIPE
 import nbd
 import pytest
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from nbd_tools import start_tool, try_connect
 from partitions import get_hosts, start_partitionable_cluster
@@ -19,9 +18,7 @@ from test_client_library_calls import LibraryClient, shell_program  # noqa: F401
 IO_TIMEOUT_SECONDS = 1
 
 
-@pytest.mark.parametrize("is_reader_another_client", [
-    False, pytest.param(True, marks=known_bug("only the writer's requests supersede its write",
-                                              is_intermittent=True))])
+@pytest.mark.parametrize("is_reader_another_client", [False, True])
 @in_private_namespaces
 def test_failed_write_never_follows_a_later_read(create_cluster, shell_program,  # noqa: F811
                                                  is_reader_another_client):
@@ -45,12 +42,10 @@ def test_failed_write_never_follows_a_later_read(create_cluster, shell_program, 
                 first_data = reader.pread(len(SECTOR), 0)
             time.sleep(8)
             second_data = reader.pread(len(SECTOR), 0)
-    with check_known_bug():
-        assert second_data == first_data
+    assert second_data == first_data
 
 
-@pytest.mark.parametrize("has_failed_write", [
-    False, pytest.param(True, marks=known_bug("its kernel retransmits it", is_intermittent=True))])
+@pytest.mark.parametrize("has_failed_write", [False, True])
 @in_private_namespaces
 def test_failed_write_of_a_killed_writer_spares_its_successor(
         create_cluster, shell_program, has_failed_write):  # noqa: F811
@@ -79,5 +74,4 @@ def test_failed_write_of_a_killed_writer_spares_its_successor(
         guest.pwrite(SECTOR, 4096)
     except nbd.Error as error:
         error_name = error.errno
-    with check_known_bug():
-        assert (is_unchanged, error_name) == (True, None)
+    assert (is_unchanged, error_name) == (True, None)

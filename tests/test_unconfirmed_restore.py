@@ -7,7 +7,7 @@ import nbd
 
 from control_plane import (confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
-from harness import MIB, SECTOR, wait_until
+from harness import MIB, SECTOR, connect_uri, wait_until
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 
@@ -93,7 +93,7 @@ def test_only_confirmed_names_open_or_change_while_a_server_is_absent(create_clu
     cluster.create_volume("second", "4M")
     backup = back_up_control_plane(cluster)
     cluster.kill("server-4")
-    with cluster.connect("first") as handle:
+    with connect_uri(cluster.get_uri("first")) as handle:
         destroy_control_plane(cluster)
         restore_control_plane(cluster, backup)
         wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "both pairs report")

@@ -142,8 +142,8 @@ def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster)
 
     def encode_request(operation, generation, offset_bytes, length_bytes, payload=b""):
         return encode_frame(CLIENT_REQUEST_TYPE, struct.pack(
-            "<10QII", 1, volume["id"], volume["epoch"], generation, 0, 1, offset_bytes,
-            length_bytes, 0, 0, operation, 0), payload)
+            "<12QII", 1, volume["id"], volume["epoch"], generation, 0, 1, 0, offset_bytes,
+            length_bytes, 0, 0, 0, operation, 0), payload)
 
     def exchange(frame):
         """Returns the reply's status, or None if the server closes the connection."""
@@ -155,7 +155,8 @@ def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster)
 
     key = read_key(serving_cluster, "client.key")
     hello = encode_client_hello(serving_cluster, volume["primary"])
-    assert exchange(encode_request(5, 0, 0, 0)) == 0
+    # An AttachmentChange with the id 1 and an empty open_library, which gets generation 1.
+    assert exchange(encode_request(5, 0, 0, 0, struct.pack("<BQBB", 0x09, 1, 0x6a, 0))) == 0
     assert exchange(encode_request(1, 1, 0, 512)) == 0
     for operation in [0, 1, 2, 3, 4, 2**32 - 1]:
         for offset_bytes in BOUNDARY_VALUES:
