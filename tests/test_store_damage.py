@@ -179,21 +179,21 @@ def read_unreadable_last_write(create_cluster):
     truncated, partner = volume["buddy"], volume["primary"]
     controllers = list(cluster.get_processes("controller"))
     process_ids = [cluster.get_processes()[name]["pid"] for name in (truncated, partner)]
-    with cluster.connect("disk") as handle:
-        handle.pwrite(OLD_BLOCK, 0)
-        cluster.kill(*controllers)
-        handle.pwrite(NEW_BLOCK, 0)
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
-        cluster.kill(truncated, partner)
-        zero_log_from_block(get_store(cluster, truncated), NEW_BLOCK)
-        with UnreliableFile(get_store(cluster, partner)) as file:
-            file.unreadable_data = NEW_BLOCK
-            cluster.start(*controllers, truncated, partner)
-            buffer = nbd.Buffer(BLOCK_BYTES)
-            cookie = handle.aio_pread(buffer, 0)
-            handle.poll(READ_WAIT_MILLISECONDS)
-            yield cluster, partner, file, handle, buffer, cookie
+    handle = cluster.open_export("disk")
+    handle.pwrite(OLD_BLOCK, 0)
+    cluster.kill(*controllers)
+    handle.pwrite(NEW_BLOCK, 0)
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    cluster.kill(truncated, partner)
+    zero_log_from_block(get_store(cluster, truncated), NEW_BLOCK)
+    with UnreliableFile(get_store(cluster, partner)) as file:
+        file.unreadable_data = NEW_BLOCK
+        cluster.start(*controllers, truncated, partner)
+        buffer = nbd.Buffer(BLOCK_BYTES)
+        cookie = handle.aio_pread(buffer, 0)
+        handle.poll(READ_WAIT_MILLISECONDS)
+        yield cluster, partner, file, handle, buffer, cookie
 
 
 def poll_command(handle, cookie):
