@@ -346,6 +346,8 @@ class ControlPlaneRestore {
     for (const auto& [id, name] : names) {
       if (!observations_.deleted_volumes.contains(id) && confirm_volume(id, name)) continue;
       observations_.deleted_volumes.emplace(id, name);
+      // An earlier request for its deletion may have failed. A repeated restore need not return it.
+      expected_names_.erase(id);
       RETURN_IF_ERROR(cluster_.execute_request(make_delete_request(cluster_.get_volume(id).name)));
     }
     return {};
