@@ -2,15 +2,19 @@
 
 import concurrent.futures
 import hmac
+import json
 import os
 import re
 import shutil
 import subprocess
+import urllib.parse
 
+import nbd
 import pytest
 
 from control_plane import destroy_control_plane, restore_control_plane
-from harness import MIB, get_error, run_buddy, wait_until
+from gateways import Gateway
+from harness import MIB, connect_uri, get_error, run_buddy, wait_until
 
 
 def write_config(cluster, key_path):
@@ -179,3 +183,47 @@ def test_rotation_waits_for_a_host_without_its_new_file(cluster, scratch_directo
     assert "which a rotation has retired" in cluster.run_failing("status")
     run_buddy("volume", "create", "disk", "--size", "1M", config=administrator)
     assert cluster.read_volume("disk", 512) == bytes(512)
+
+
+def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_directory):
+    data = os.urandom(4096)
+    for name in ("own", "foreign"):
+        cluster.create_volume(name)
+        cluster.write_volume(name, data)
+        cluster.run("snapshot", "create", f"{name}@first")
+        wait_until(lambda: not cluster.get_roles(name), "the writer has detached")
+    config = create_key(cluster, scratch_directory, "second", "gateway")
+    orchestrator = create_key(cluster, scratch_directory, "nova", "orchestrator")
+    gateway = Gateway(cluster)
+    gateway.tables["cluster"]["key_file"] = str(config.with_suffix(".key"))
+    gateway.change_settings()
+
+    def read_export(export):
+        with connect_uri(gateway.get_uri(urllib.parse.quote(export))) as handle:
+            return handle.pread(len(data), 0)
+
+    with gateway:
+        own = json.loads(run_buddy("volume", "attach", "own", "--name", "vm", "--gateway", "second",
+                                   "--json", config=orchestrator).stdout)["export"]
+        foreign = cluster.attach_volume("foreign")
+        assert read_export(own) == data and read_export("own@first") == data
+        for export in ("own", "own+ro", "foreign", foreign, "foreign@first", "absent@first"):
+            with pytest.raises(nbd.Error, match="policy"):
+                read_export(export)
+        listing = subprocess.run(["nbdinfo", "--list", "--no-content", gateway.get_uri("")],
+                                 capture_output=True, text=True)
+        assert "foreign" not in listing.stdout + listing.stderr
+
+        # The library has no check of its own, so these are the leader's and the primary's refusals.
+        for name, expected_text in (("foreign", "not attached at gateway second"),
+                                    ("own", "need a gateway's key with --self-attach")):
+            assert expected_text in run_denied(config, "bench", "--volume", name, "--force")
+
+        with connect_uri(gateway.get_uri(urllib.parse.quote(own))) as handle:
+            handle.pwrite(data, 4096)
+            cluster.kill(cluster.get_volume("own")["primary"])
+            assert handle.pread(len(data), 4096) == data
+        cluster.run("volume", "detach", "own", "vm")
+        with pytest.raises(nbd.Error):
+            read_export("own@first")
+    assert "admin_change key=nova " in read_logs(cluster, "server")

@@ -28,6 +28,8 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "read-only for this client"},
     {ReplyStatus::kFenced, ErrorCode::kFenced,
      "fenced: this client's attachment has been replaced or detached, or the volume rolled back"},
+    {ReplyStatus::kDenied, ErrorCode::kUnauthenticated,
+     "denied: the volume is not attached for this key, or the key's role does not permit it"},
     {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},
     {ReplyStatus::kNoSpace, ErrorCode::kNoSpace, "out of disk space"},
     {ReplyStatus::kDamaged, ErrorCode::kDamaged, "damaged on every copy"},
@@ -53,7 +55,7 @@ std::string_view describe_status(ReplyStatus status) {
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {
   const StatusMeaning meaning = get_meaning(status);
   if (status == ReplyStatus::kAttachedElsewhere || status == ReplyStatus::kFenced ||
-      status == ReplyStatus::kClientUnreachable) {
+      status == ReplyStatus::kClientUnreachable || status == ReplyStatus::kDenied) {
     return {meaning.code, fmt::format("volume '{}' is {}", volume_name, meaning.description)};
   }
   return {meaning.code, fmt::format("volume '{}': offset_bytes={} length_bytes={}: {}", volume_name,

@@ -3,6 +3,7 @@
 #include "client/client_timing.h"
 #include "common/log.h"
 #include "common/version.h"
+#include "rpc/rights.h"
 #include "rpc/route_limits.h"
 
 namespace buddy {
@@ -25,6 +26,7 @@ bool is_transmittable_name(const std::string& name) {
 
 RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers)
     : runtime_(runtime),
+      credential_(options.credential),
       zone_(options.zone),
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
       get_submit_delay_(options.get_submit_delay),
@@ -173,6 +175,7 @@ void RouteDirectory::refuse_answers(const proto::RouteUpdate& update) {
     if (!route.name().empty()) handle_answer(route.name(), error);
   }
   for (const std::string& name : update.unknown_names()) handle_answer(name, error);
+  for (const std::string& name : update.denied_names()) handle_answer(name, error);
   if (update.has_name_page() && is_page_requested_) handle_name_page(error);
 }
 
@@ -191,6 +194,9 @@ void RouteDirectory::handle_frame(Frame& frame) {
   for (const std::string& name : update.unknown_names()) {
     handle_answer(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
   }
+  for (const std::string& name : update.denied_names())
+    handle_answer(name,
+                  tl::unexpected(make_unattached_error(credential_.get_key()->principal, name)));
   for (const uint64_t volume : update.deleted_volumes()) handlers_.on_deleted(VolumeId{volume});
   if (update.has_name_page() && is_page_requested_) handle_name_page(update.name_page());
 }
@@ -235,7 +241,8 @@ void RouteDirectory::finish_lookup(const std::string& name, const Result<proto::
   if (lookup.empty()) return;
   unsent_names_.erase(name);
   for (RouteCallback& callback : lookup.mapped().later_callbacks) {
-    const bool is_answer = result || result.error().code == ErrorCode::kNotFound;
+    const bool is_answer = result || result.error().code == ErrorCode::kNotFound ||
+                           (result.error().code == ErrorCode::kUnauthenticated && has_session());
     is_answer ? look_up(name, std::move(callback))
               : lookup.mapped().callbacks.push_back(std::move(callback));
   }

@@ -70,6 +70,7 @@ class RouteDirectory final : public RouteSource {
   Error make_lookup_error() const;
 
   Runtime& runtime_;
+  const Credential credential_;
   const std::string zone_;
   const Duration timeout_;
   const std::function<Duration()> get_submit_delay_;

@@ -51,6 +51,8 @@ class ConnectionTable {
   std::vector<ConnectionId> list_outdated_peers(ClusterVersion version) const;
 
   bool is_open(ConnectionId id) const { return channels_.find(id) != nullptr; }
+  // `id` is open, and has delivered a frame.
+  const Principal& get_peer(ConnectionId id) const { return (*channels_.find(id))->get_peer(); }
   size_t get_count() const { return channels_.size(); }
   // Connections that are accepted later have higher identifiers.
   ConnectionId get_last_id() const { return last_id_; }

@@ -51,9 +51,9 @@ class Leader {
   DamageRecorder damage_{context_, sessions_};
   CopyVerifier verifier_{context_, sessions_, copies_};
   Reconfigurator reconfigurator_;
+  VolumeGateways gateways_{context_.state};
   RouteService routes_;
   VolumeStatistics volume_statistics_{context_.state};
-  VolumeGateways gateways_{context_.state};
   CopyOperations copies_;
   VolumeCreator creator_;
   VolumeConfirmer confirmer_;

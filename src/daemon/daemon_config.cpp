@@ -313,6 +313,15 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
     std::string name;
     table.read_name("name", name);
     config.options.client.gateway_name = name.empty() ? get_machine_name() : name;
+    const Principal principal = cluster.credential.get_key()->principal;
+    if (!has_right(principal, Right::kUseAnyVolume) &&
+        !is_gateway_key(principal, config.options.client.gateway_name)) {
+      table.reject(
+          "name",
+          fmt::format(
+              "gateway '{}' needs a gateway's key of that name, but key_file has the {} key '{}'",
+              config.options.client.gateway_name, get_role_name(principal.role), principal.name));
+    }
     config.options.client.gateway_address = select_gateway_address(config.options.listen_addresses);
     // The markers must outlast a change of the machine's name.
     if (!name.empty()) config.options.state_name = name;

@@ -7,7 +7,9 @@
 #include "replication/copy_record.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "replication/reconfiguration/writer_evidence.h"
+#include "replication/role/volume_rights.h"
 #include "replication/wire_codec.h"
+#include "rpc/rights.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -58,8 +60,18 @@ bool Replica::is_disposable() const {
   return copy == nullptr || !copy->exists;
 }
 
+bool Replica::may_request_handover(const PendingRequest& request) const {
+  if (has_right(*request.peer, Right::kUseAnyVolume)) return true;
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  const auto table = decode_table(copy != nullptr ? get_newest_attachment_state(*copy).table : "");
+  return table && may_send_request(*request.peer, *table, request.header);
+}
+
 void Replica::handle_request(PendingRequest request) {
   const bool is_handover = request.header.operation == Operation::kHandover;
+  // Otherwise any gateway's key could move the primary of another host's volume.
+  if (is_handover && !may_request_handover(request))
+    return host_.send_reply(request, {0, ReplyStatus::kNotPrimary, view_.epoch}, {});
   holder_priority_.record_request(request.client);
   if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {
     const bool starts_stall = !primary->has_requests() && !primary->get_link().is_reachable();

@@ -65,6 +65,7 @@ class Replica {
   void handle_message(PeerLink& link, const ForwardedViewReply& reply);
 
  private:
+  bool may_request_handover(const PendingRequest& request) const;
   struct ReceivedPrepare {
     std::shared_ptr<PeerLink> link;
     Prepare header;

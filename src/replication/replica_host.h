@@ -8,6 +8,7 @@
 #include "replication/peer_link.h"
 #include "replication/volume_view.h"
 #include "rpc/client_messages.h"
+#include "rpc/principal.h"
 #include "storage/store.h"
 
 namespace buddy {
@@ -24,6 +25,7 @@ struct PendingRequest {
   ClientId client{};
   uint64_t session = 0;
   MonotonicTime arrival_time{};
+  std::shared_ptr<const Principal> peer;
 };
 
 // What the replication code needs from the server that runs it. No call re-enters a replica.

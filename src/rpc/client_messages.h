@@ -162,6 +162,8 @@ enum class ReplyStatus : uint64_t {
   kSnapshotDeleted = 24,
   // kRequestReconnect: only the other clients have been sent the notice.
   kClientUnreachable = 26,
+  // The key of the channel has no right to this request.
+  kDenied = 27,
 };
 
 struct ClientReply {

@@ -70,6 +70,29 @@ Right get_required_right(const proto::AdminRequest& request) {
   }
 }
 
+bool may_list_all_volumes(const Principal& principal) {
+  return has_right(principal, Right::kInspect) || has_right(principal, Right::kUseAnyVolume);
+}
+
+bool is_gateway_key(const Principal& principal, const std::string& gateway_name) {
+  return principal.role == KeyRole::kGateway && principal.name == gateway_name;
+}
+
+Result<> check_self_attach(const Principal& principal) {
+  if (has_right(principal, Right::kUseAnyVolume)) return {};
+  return make_error(ErrorCode::kUnauthenticated,
+                    "bare names and +ro need a gateway's key with --self-attach, which key '{}' is "
+                    "not: open the endpoint that `buddy volume attach` prints",
+                    principal.name);
+}
+
+Error make_unattached_error(const Principal& principal, const std::string& volume_name) {
+  return {ErrorCode::kUnauthenticated,
+          fmt::format("{0} is not attached at gateway {1}, whose key lacks --self-attach: run "
+                      "`buddy volume attach VOLUME --name NAME --gateway {1}`",
+                      quote_text(volume_name), principal.name)};
+}
+
 Result<> check_server_name(const Principal& principal, const std::string& server_name) {
   if (principal.role != KeyRole::kServer || principal.name == server_name) return {};
   return make_error(ErrorCode::kUnauthenticated,

@@ -32,6 +32,15 @@ Result<> check_right(const Principal& principal, Right right);
 // A request that this function does not list needs Right::kAdminister.
 Right get_required_right(const proto::AdminRequest& request);
 
+// Whether the leader tells the key of every volume, and not only of those attached at its gateway.
+bool may_list_all_volumes(const Principal& principal);
+// Whether `principal` is the key of the gateway `gateway_name`.
+bool is_gateway_key(const Principal& principal, const std::string& gateway_name);
+// Fails without Right::kUseAnyVolume, which opening a volume by its name needs.
+Result<> check_self_attach(const Principal& principal);
+// It does not reveal whether the volume exists.
+Error make_unattached_error(const Principal& principal, const std::string& volume_name);
+
 // A server's key speaks only for the server after which it is named.
 Result<> check_server_name(const Principal& principal, const std::string& server_name);
 

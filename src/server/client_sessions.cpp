@@ -74,7 +74,7 @@ class ClientSessions::Session final : public Connection::Handler {
     }
     if (frame.type == FrameType::kClientRequest && frame.decode_header(header)) {
       owner_.on_request_({header, std::move(frame.payload), client_, number_,
-                          get_channel().get_last_receive_time()});
+                          get_channel().get_last_receive_time(), peer_});
     } else if (frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
       get_channel().send(ping, std::move(frame.payload), Priority::kUrgent);
     } else {
@@ -94,6 +94,8 @@ class ClientSessions::Session final : public Connection::Handler {
   const ClientId client_;
   const MonotonicTime start_time_ = owner_.runtime_.get_time();
   std::unique_ptr<Connection> connection_;
+  const std::shared_ptr<const Principal> peer_ =
+      std::make_shared<const Principal>(get_channel().get_peer());
   bool is_paused_ = false;
   std::optional<MonotonicTime> probe_time_;
   bool has_sent_probe_ = false;  // A padded ping before that proves only one direction.

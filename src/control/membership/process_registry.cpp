@@ -99,6 +99,7 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
       entry->second = {std::move(process), connection, now, report.seen_position()};
     return;
   }
+  if (!has_right(peer, Right::kUseAnyVolume) && !is_gateway_key(peer, process.name())) return;
   if (!validate_name("name", process.name()) || !validate_name("version", process.version()) ||
       process.address().size() > kMaxGatewayAddressBytes ||
       (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(process.name()))) {

@@ -4,6 +4,7 @@
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/prefetch.h"
+#include "rpc/rights.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -13,6 +14,8 @@ namespace {
 constexpr int kMaxRoutesPerMessage = 1000;
 constexpr int kNamePageSize = 1000;
 constexpr Duration kDeferredLookupInterval = 100ms;
+// The primary's report of a new attachment may arrive after its client's lookup.
+constexpr Duration kDenialDelay = 500ms;
 constexpr size_t kMaxDeferredNamesPerSession = 65'536;
 
 // An unconfirmed record may have an outdated size or snapshot.
@@ -56,10 +59,11 @@ proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& sta
 }
 
 RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions,
-                           const LogVerifier& log_verifier)
+                           const LogVerifier& log_verifier, const VolumeGateways& gateways)
     : context_(context),
       subscriptions_(subscriptions),
       log_verifier_(log_verifier),
+      gateways_(gateways),
       lookup_timer_(context.runtime.create_timer([this] { answer_deferred_lookups(); })) {
   for (const auto& [connection, subscriber] : subscriptions.get_subscribers()) {
     context.work.push_task(WorkClass::kBackground,
@@ -75,6 +79,9 @@ RouteService::Session& RouteService::get_session(ConnectionId connection) {
 
 void RouteService::handle_request(ConnectionId connection, const proto::RouteRequest& request) {
   Session& session = get_session(connection);
+  if (const Principal& peer = context_.connections.get_peer(connection);
+      !may_list_all_volumes(peer))
+    session.confining_gateway = peer.name;
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
   if (is_bug_seeded("name_lookup_is_not_confirmed")) {
@@ -104,11 +111,12 @@ void RouteService::answer_lookups(ConnectionId connection,
   Session& session = session_entry->second;
   const bool is_log_verified = log_verifier_.check_log().has_value();
   for (const std::string& name : names) {
-    if (is_log_verified && is_name_established(context_.state, name)) {
+    if (is_log_verified && judge_lookup(session, name, 0s) == LookupVerdict::kAnswer) {
       answer_lookup(session, name);
       continue;
     }
-    ++session.deferred_lookups[name];
+    DeferredLookup& lookup = session.deferred_lookups[name];
+    lookup = {lookup.count + 1, context_.runtime.get_time()};
     schedule_deferred_lookups();
   }
   flush_outbox(session);
@@ -117,6 +125,23 @@ void RouteService::answer_lookups(ConnectionId connection,
     context_.connections.close(
         connection, fmt::format("more than {} names await an answer", kMaxDeferredNamesPerSession));
   }
+}
+
+RouteService::LookupVerdict RouteService::judge_lookup(const Session& session,
+                                                       const std::string& name,
+                                                       Duration age) const {
+  const ClusterState& state = context_.state;
+  if (!is_name_established(state, name)) return LookupVerdict::kDefer;
+  if (session.confining_gateway.empty()) return LookupVerdict::kAnswer;
+  const std::optional<SnapshotPath> path = split_snapshot_path(name);
+  const auto entry = state.volume_ids.find(path ? path->volume : name);
+  const std::optional<bool> is_attached =
+      entry == state.volume_ids.end()
+          ? false
+          : gateways_.is_attached(*state.volumes.find(entry->second), session.confining_gateway);
+  if (is_attached == true) return LookupVerdict::kAnswer;
+  return is_attached.has_value() && age >= kDenialDelay ? LookupVerdict::kDeny
+                                                        : LookupVerdict::kDefer;
 }
 
 void RouteService::answer_lookup(Session& session, const std::string& name) {
@@ -150,11 +175,17 @@ void RouteService::answer_deferred_lookups() {
     add_requested_page(session);
     auto& lookups = session.deferred_lookups;
     for (auto lookup = lookups.begin(); lookup != lookups.end();) {
-      if (!is_name_established(context_.state, lookup->first)) {
+      const auto& [name, deferred] = *lookup;
+      const LookupVerdict verdict =
+          judge_lookup(session, name, context_.runtime.get_time() - deferred.last_time);
+      if (verdict == LookupVerdict::kDefer) {
         ++lookup;
         continue;
       }
-      for (size_t count = 0; count < lookup->second; ++count) answer_lookup(session, lookup->first);
+      for (size_t count = 0; count < deferred.count; ++count) {
+        verdict == LookupVerdict::kDeny ? get_outbox(session).add_denied_names(name)
+                                        : answer_lookup(session, name);
+      }
       lookup = lookups.erase(lookup);
     }
     flush_outbox(session);
@@ -206,7 +237,8 @@ void RouteService::announce_address(const Disk& disk) {
 }
 
 proto::RouteUpdate& RouteService::get_outbox(Session& session) {
-  if (outbox_.routes_size() + outbox_.unknown_names_size() + outbox_.deleted_volumes_size() >=
+  if (outbox_.routes_size() + outbox_.unknown_names_size() + outbox_.denied_names_size() +
+          outbox_.deleted_volumes_size() >=
       kMaxRoutesPerMessage) {
     flush_outbox(session);
   }
@@ -248,7 +280,11 @@ void RouteService::add_requested_page(Session& session) {
   proto::NamePage& page = *get_outbox(session).mutable_name_page();
   for (auto entry = volume_ids.upper_bound(*after_name);
        entry != volume_ids.end() && page.names_size() < kNamePageSize; ++entry) {
-    page.add_names(entry->first);
+    if (session.confining_gateway.empty() ||
+        gateways_.is_attached(*context_.state.volumes.find(entry->second),
+                              session.confining_gateway) == true) {
+      page.add_names(entry->first);
+    }
   }
 }
 

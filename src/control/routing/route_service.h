@@ -7,6 +7,7 @@
 #include "control/leader_context.h"
 #include "control/membership/address_tracker.h"
 #include "control/membership/log_verifier.h"
+#include "control/membership/volume_gateways.h"
 #include "control/routing/subscription_table.h"
 
 namespace buddy {
@@ -21,7 +22,7 @@ class RouteService {
  public:
   // Repeats every subscribed route in the background, since the last leader may not have sent it.
   RouteService(LeaderContext& context, SubscriptionTable& subscriptions,
-               const LogVerifier& log_verifier);
+               const LogVerifier& log_verifier, const VolumeGateways& gateways);
 
   // `subscriptions` has recorded `request`.
   void handle_request(ConnectionId connection, const proto::RouteRequest& request);
@@ -32,15 +33,24 @@ class RouteService {
   const SubscriptionTable& get_subscriptions() const { return subscriptions_; }
 
  private:
+  struct DeferredLookup {
+    size_t count = 0;
+    MonotonicTime last_time{};
+  };
+
+  enum class LookupVerdict { kAnswer, kDeny, kDefer };
+
   struct Session {
     ConnectionId connection{};
     AddressTracker addresses;
     std::vector<VolumeId> changed_volumes;
     // Of the most urgent task that will send those.
     std::optional<WorkClass> work_class;
-    // How often each name has been looked up without an answer, because the log is unverified or a
-    // restore has not yet established its volume.
-    std::map<std::string, size_t> deferred_lookups;
+    // Unless empty, the client learns only of the volumes that are attached at this gateway.
+    std::string confining_gateway;
+    // The names that have been looked up without an answer, because the log is unverified, a
+    // restore has not yet established their volume, or its attachments may not have been reported.
+    std::map<std::string, DeferredLookup> deferred_lookups;
     // The list_names_after of a request that has no answer yet.
     std::optional<std::string> requested_page;
   };
@@ -48,6 +58,7 @@ class RouteService {
   Session& get_session(ConnectionId connection);
   void answer_lookups(ConnectionId connection,
                       const google::protobuf::RepeatedPtrField<std::string>& names);
+  LookupVerdict judge_lookup(const Session& session, const std::string& name, Duration age) const;
   void answer_lookup(Session& session, const std::string& name);
   void schedule_deferred_lookups();
   void answer_deferred_lookups();
@@ -63,6 +74,7 @@ class RouteService {
   LeaderContext& context_;
   SubscriptionTable& subscriptions_;
   const LogVerifier& log_verifier_;
+  const VolumeGateways& gateways_;
   boost::unordered_flat_map<ConnectionId, Session> sessions_;
   // Reused, so that filling it allocates nothing.
   proto::RouteUpdate outbox_;

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "frontend/exports/older_connections.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 namespace {
@@ -27,7 +28,7 @@ proto::AttachmentChange make_inspection() {
 
 bool is_access_denied(const Error& error) {
   return error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced ||
-         error.code == ErrorCode::kFailedPrecondition;
+         error.code == ErrorCode::kFailedPrecondition || error.code == ErrorCode::kUnauthenticated;
 }
 
 // The steps of one open, in the order of their methods. It runs to its end even if the connection
@@ -44,6 +45,12 @@ class ExportOpener::Opening {
         timer_(context_.runtime.create_timer([this] { (this->*next_step_)(); })) {}
 
   void resolve_name() {
+    // The servers would refuse too, but only the first read of VOLUME+ro.
+    if (name_.kind == Kind::kBare || name_.kind == Kind::kReadOnly) {
+      const Result<> right =
+          check_self_attach(context_.options.client.credential.get_key()->principal);
+      if (!right) return fail(right.error());
+    }
     if (name_.may_have_markers() && context_.markers.is_loading()) {
       return poll_again(&Opening::resolve_name);
     }

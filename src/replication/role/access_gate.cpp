@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "common/seeded_bug.h"
+#include "replication/role/volume_rights.h"
 
 namespace buddy {
 namespace {
@@ -17,6 +19,18 @@ Buffer encode_text(const std::string& text) {
   return Buffer::copy_from(std::as_bytes(std::span(text)));
 }
 
+// Opens and releases are the clients' own traffic, and an open holds a token.
+void log_admin_change(const PendingRequest& request, proto::AttachmentChange change) {
+  if (change.has_open_token() || change.has_open_name() || change.has_open_library() ||
+      change.has_release() || change.has_report_exit()) {
+    return;
+  }
+  change.clear_id();
+  change.clear_expected_version();
+  log_event(LogLevel::kInfo, kAuditEvent, "key={} outcome=accepted volume={} request={{{}}}",
+            request.peer->name, request.header.volume, change.ShortDebugString());
+}
+
 }  // namespace
 
 AccessGate::AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog& attachments,
@@ -28,6 +42,14 @@ AccessGate::AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog
       start_time_(runtime.get_time()),
       permit_start_time_(start_time_),
       permit_expiry_time_(start_time_) {}
+
+ReplyStatus AccessGate::check_key(const PendingRequest& request) const {
+  if (request.header.operation == Operation::kChangeAttachments ||
+      may_send_request(*request.peer, attachments_.get_table(), request.header)) {
+    return ReplyStatus::kOk;
+  }
+  return attachments_.is_committed() ? ReplyStatus::kDenied : ReplyStatus::kUnavailable;
+}
 
 ReplyStatus AccessGate::check_access(const PendingRequest& request) const {
   const bool is_write = is_modification(request.header.operation);
@@ -73,6 +95,15 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
   proto::AttachmentChange change;
   if (!change.ParseFromArray(request.data.data(), static_cast<int>(request.data.size())))
     return {ReplyStatus::kInvalidRequest};
+  if (const Result<> right = check_change_right(*request.peer, attachments_.get_table(), change);
+      !right) {
+    log_event(LogLevel::kWarning, "request_denied", "key={} volume={}", request.peer->name,
+              request.header.volume);
+    proto::AttachmentResult refusal;
+    refusal.set_error_code(to_integer(right.error().code));
+    refusal.set_error_message(right.error().message);
+    return {ReplyStatus::kOk, encode_text(refusal.SerializeAsString())};
+  }
   if (reservation_.is_in_force() && !change.has_inspect()) return {ReplyStatus::kRollingBack};
   if (!record_change(request)) return {ReplyStatus::kSuperseded};
   expire_permit();
@@ -94,6 +125,7 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
       return {ReplyStatus::kVersionMismatch, std::move(payload)};
     case ChangeDecision::Action::kCommit:
       if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
+      log_admin_change(request, change);
       attachments_.append_table(decision.table);
       break;
     case ChangeDecision::Action::kReply:

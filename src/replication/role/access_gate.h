@@ -22,6 +22,8 @@ class AccessGate {
   AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog& attachments,
              Reservation& reservation);
 
+  // Returns kOk if the sender's key permits the request. change_attachments checks its own.
+  ReplyStatus check_key(const PendingRequest& request) const;
   // Returns kOk if the read or write may take effect now. A final refusal rests on a committed
   // table.
   ReplyStatus check_access(const PendingRequest& request) const;

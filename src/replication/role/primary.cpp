@@ -159,6 +159,8 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
       count_requests() >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
+  if (const ReplyStatus status = gate_.check_key(request); status != ReplyStatus::kOk)
+    return status;
   if (is_control_operation(header.operation)) return ReplyStatus::kOk;
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
