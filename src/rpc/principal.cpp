@@ -59,10 +59,10 @@ PackedPrincipal pack_principal(const Principal& principal) {
 }
 
 Result<Principal> unpack_principal(const PackedPrincipal& packed) {
-  const Principal principal{.name = {packed.name.begin(), std::ranges::find(packed.name, '\0')},
-                            .role = packed.role,
-                            .may_self_attach = packed.may_self_attach != 0,
-                            .serial = packed.serial};
+  Principal principal{.name = {packed.name.begin(), std::ranges::find(packed.name, '\0')},
+                      .role = packed.role,
+                      .may_self_attach = packed.may_self_attach != 0,
+                      .serial = packed.serial};
   RETURN_IF_ERROR(validate_principal(principal));
   return principal;
 }

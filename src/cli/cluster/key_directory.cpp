@@ -14,8 +14,7 @@ KeyRole get_key_role(Role role) {
   return role == Role::kGateway ? KeyRole::kGateway : KeyRole::kAdministrator;
 }
 
-const ProcessSpecification& get_key_owner(const Topology& topology,
-                                          const ProcessSpecification& process) {
+ProcessSpecification get_key_owner(const Topology& topology, const ProcessSpecification& process) {
   if (process.role != Role::kEtcd) return process;
   const auto controllers = topology.get_processes(Role::kController);
   return **std::ranges::find(controllers, process.host, &ProcessSpecification::host);
@@ -40,7 +39,7 @@ void add_key_files(const fs::path& directory, std::vector<fs::path>& paths) {
 }  // namespace
 
 fs::path get_key_path(const Topology& topology, const ProcessSpecification& process) {
-  const ProcessSpecification& owner = get_key_owner(topology, process);
+  const ProcessSpecification owner = get_key_owner(topology, process);
   return fs::path(get_role_name(owner.role)) / (owner.name + ".key");
 }
 
