@@ -10,7 +10,7 @@ and the volume was reported as healthy. One power loss then took both.
 
 | question | options | choice |
 | --- | --- | --- |
-| Preference or rule | A further penalty would keep one-host clusters available, but acknowledge writes that one machine holds | A rule, `are_independent`. It replaced 11 comparisons of servers, including the count of redundant coverage |
+| Preference or rule | A further penalty would keep one-host clusters available, but acknowledge writes that one machine holds | A rule, `are_independent`. It replaced the comparisons of servers, including the count of redundant coverage |
 | The default for an old file | The machine's own name would merge test topologies that use several loopback addresses. The server's name would keep the bug until every file was regenerated | The host of `address`. The released `buddy init` wrote the topology's `host` there, and old log entries have it too, so existing pairs are known before any server restarts |
 | Where independence is declared | A setting in the control log would be missing from every existing local cluster | In the topology. `buddy cluster` regenerates a daemon's file at each start, so old local clusters get it. The controller sees only host names |
 | Who moves an existing pair | The rebalancer can be disabled, and pauses during recovery | The planner, which treats the buddy as draining |
