@@ -54,6 +54,7 @@ class GuestVolume final : public AttachedVolume {
         name_(name),
         is_reader_(options.is_reader || is_snapshot_path(name)),
         is_direct_(options.is_local && !(options.has_proxy && host.generate_random() % 2 == 0)),
+        may_lose_path_(!is_direct_ && !options.is_path_reliable),
         process_{
             .boot_hash = 1, .pid_namespace = 1, .pid = 1, .start_ticks = host.generate_random()},
         identity_{host.get_name()},
@@ -273,7 +274,7 @@ class GuestVolume final : public AttachedVolume {
 
   void handle_reply(const nbd::SimpleReply& reply, ByteSpan data) {
     if (reply.cookie == kKeepaliveCookie || is_path_lost_) return;
-    if (!is_direct_ && requests_.size() == 1 && host_.generate_random() % 20 == 0) {
+    if (may_lose_path_ && requests_.size() == 1 && host_.generate_random() % 20 == 0) {
       is_path_lost_ = true;
       callbacks_.push([this] { lose_path(); });
       if (host_.generate_random() % 2 == 0) return;  // The reply stays unread.
@@ -350,6 +351,7 @@ class GuestVolume final : public AttachedVolume {
   const std::string name_;
   const bool is_reader_;
   const bool is_direct_;
+  const bool may_lose_path_;
   const ProcessId process_;
   PeerIdentity identity_;
   std::string token_name_;  // Empty unless the operator creates a token for this guest.

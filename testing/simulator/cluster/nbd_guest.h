@@ -25,6 +25,8 @@ struct GuestOptions {
   // Some attachments connect through a relay. Like remote ones, they sometimes lose their path to
   // the gateway, also with a reply unread.
   bool has_proxy = false;
+  // For a scenario that counts the breaks of an unidentified guest.
+  bool is_path_reliable = false;
   // With `is_forced`, a new token replaces the writer.
   bool may_force = false;
   // The guest accepts a read-only export.

@@ -67,19 +67,12 @@ class MigrationTest : public ScenarioTest {
   }
 
   proto::AttachmentResult send_change(const proto::AttachmentChange& change) {
-    return wait_for<proto::AttachmentResult>([&](auto callback) {
-             cluster->get_control_client().change_attachments(get_name(), change, callback);
-           })
-        .value();
+    return cluster->change_attachments(volume, change).value();
   }
 
   int count_attachments() { return send_change(make_inspection()).table().attachments_size(); }
 
-  void allow_handover(uint32_t timeout_seconds = 0) {
-    proto::AttachmentChange change;
-    change.mutable_allow_handover()->set_timeout_seconds(timeout_seconds);
-    send_change(change);
-  }
+  void allow_handover(std::chrono::seconds timeout = 10min) { send_change(make_permit(timeout)); }
 
   void detach_gateway(size_t index) {
     proto::AttachmentChange change;
@@ -197,7 +190,7 @@ TEST_F(MigrationTest, WriterOfASilentGatewayKeepsTheVolumeUntilItIsDetached) {
 }
 
 TEST_F(MigrationTest, UnidentifiedGuestOfAKilledGatewayResumesWithinTheBoundOfASlowFailover) {
-  const Handle guest = open_export(0, {.is_local = false}).value();
+  const Handle guest = open_export(0, {.is_local = false, .is_path_reliable = true}).value();
   ASSERT_TRUE(write_sector(guest, 's'));
   cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
   cluster->run_for(3s);
@@ -348,7 +341,7 @@ TEST_F(MigrationTest, GuestThatHasNotWrittenMayWriteAfterAFailoverAndARestart) {
 
 TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
   const Handle source = start_writer(0);
-  allow_handover(/*timeout_seconds=*/5);
+  allow_handover(5s);
   cluster->run_for(6s);
   fail_primary();
   EXPECT_FALSE(open_destination(1));
