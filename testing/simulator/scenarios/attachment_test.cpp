@@ -234,11 +234,12 @@ TEST(AttachmentScaleTest, ZoneLossAddsNoAttachEntryRequestOrStall) {
     ASSERT_TRUE(world.run_until([&] { return cluster.get_administrator().is_idle(); }, 60s));
   }
 
-  // Each host has 100 attachments. One in ten writes at the moment of the fault.
+  // One attachment in ten writes at the moment of the fault.
+  const size_t count_per_host = std::max<size_t>(100, count / 100);
   std::vector<std::unique_ptr<Client>> clients;
   std::vector<std::shared_ptr<AttachedVolume>> handles;
   for (size_t index = 0; index < count; ++index) {
-    if (index % 100 == 0) {
+    if (index % count_per_host == 0) {
       clients.push_back(create_client(world.add_host(fmt::format("host-{}", index)),
                                       cluster.get_client_options()));
     }
