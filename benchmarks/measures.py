@@ -287,7 +287,7 @@ class Benchmark:
             arguments = [f"{start} {size}" for start, size in ranges]
             for name, command in (
                     ("trim", (*qemu_io, *(f"-cdiscard {text}" for text in arguments))),
-                    ("zero", (*qemu_io, *(f"-cwrite -z {text}" for text in arguments))),
+                    ("zero", (*qemu_io, *(f"-cwrite -z -u {text}" for text in arguments))),
                     ("zero_libnbd", ("/usr/bin/python3", "-m", "nbd", "-u", uri, "-c",
                                      f"for start, size in {ranges}: h.zero(size, start)"))):
                 run_command("qemu-io", "-f", "raw", "-c", "write -P 7 400G 4k", uri)
