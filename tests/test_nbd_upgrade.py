@@ -24,6 +24,13 @@ from test_format_fixture import start_archived_cluster
 FORMER_EXECUTABLE = os.environ.get("BUDDY_FORMER_EXECUTABLE")
 
 
+def list_ending_volumes(gateway):
+    """Returns the volumes whose clients will not continue."""
+    result = run_buddy("gateway", "--config", gateway.config, "--check-upgrade", check=False)
+    assert result.returncode == 1, result
+    return {line.split()[0].partition("+")[0] for line in result.stdout.splitlines()}
+
+
 def test_stored_sessions_become_attachments_and_markers(create_cluster):
     """The archive's processes have exited, but its relayed guests may reconnect."""
     cluster, _ = start_archived_cluster(
@@ -57,7 +64,7 @@ def test_running_guests_continue_through_the_upgrade(create_cluster, exit_stack)
     guests = start_former_clients(cluster, gateway, exit_stack)
     gateway.stop()
     cluster.down()
-    print(run_buddy("gateway", "--config", gateway.config, "--check-upgrade", check=False))
+    assert list_ending_volumes(gateway) == {*FENCED_NAMES, *RECREATED_NAMES}
 
     cluster.run_options["executable"], gateway.executable = BUDDY, GATEWAY_EXECUTABLE
     cluster.up()
