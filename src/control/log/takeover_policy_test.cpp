@@ -43,7 +43,10 @@ class TakeoverPolicyTest : public testing::Test {
   void record_takeovers(int takeover_count, bool has_progress = true) {
     for (; takeover_count > 0; --takeover_count) {
       policy_.record_append(now_, /*is_takeover=*/true, volume_count_);
-      if (has_progress) policy_.record_append(now_, /*is_takeover=*/false, volume_count_);
+      if (!has_progress) continue;
+      // An earlier record may have been in flight with the takeover, and is no progress.
+      advance_time(kLogPollInterval, /*has_heartbeats=*/false);
+      policy_.record_append(now_, /*is_takeover=*/false, volume_count_);
     }
     policy_.record_heartbeat(now_);
   }
@@ -130,6 +133,14 @@ TEST_F(TakeoverPolicyTest, WaitsLongerAfterTwoTakeoversWithoutAnotherRecord) {
   EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 1200, 10);
   record_takeovers(1, /*has_progress=*/false);
   EXPECT_LT(poll_until_takeover(kWaitingFleet, /*read_latency=*/200ms), 1000);
+}
+
+TEST_F(TakeoverPolicyTest, RecordThatArrivesWithItsTakeoverIsNoProgress) {
+  for (int count = 0; count < 4; ++count) {
+    record_takeovers(1, /*has_progress=*/false);
+    policy_.record_append(now_, /*is_takeover=*/false, volume_count_);
+  }
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 3600, 10);
 }
 
 TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {

@@ -215,6 +215,7 @@ Result<proto::ProcessStatus> ProcessRegistry::find_gateway(const std::string& na
   if (found != gateways_.end()) return describe_entry(found->second);
   if (gateways_.empty()) return make_error(ErrorCode::kNotFound, "no gateway has connected");
   std::vector<std::string> names;
+  names.reserve(gateways_.size());
   for (const auto& [known_name, entry] : gateways_) names.push_back(known_name);
   const std::string known = format_names(names, kListedGatewayCount);
   if (name.empty()) {

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "rpc/admin_ticket.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 
@@ -60,6 +61,11 @@ void SimulatedAdministrator::handle_frame(const Frame& frame) {
     if (adopt_ticket(request, reply))
       connection_->send_to_leader(FrameType::kAdminRequest, request);
     return;
+  }
+  // The leader has delayed this refusal, so the repetition needs no timer.
+  if (reply.error_message().starts_with("the control log is unverified") &&
+      get_required_right(pending->second.request) != Right::kInspect) {
+    return connection_->send_to_leader(FrameType::kAdminRequest, pending->second.request);
   }
   const auto node = pending_requests_.extract(pending);
   if (!node.mapped().callback) return;

@@ -11,7 +11,8 @@
 
 namespace buddy {
 
-// Sends administrative requests, and repeats the unanswered ones in each new session.
+// Sends administrative requests, and repeats the unanswered ones in each new session. Like an
+// operator, it also repeats a change until the control log is verified.
 class SimulatedAdministrator {
  public:
   using Callback = std::function<void(Result<proto::AdminReply>)>;
