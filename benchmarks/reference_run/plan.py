@@ -2,14 +2,23 @@
 
 import json
 import shutil
+import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from buddy_drill.commands import DrillError, run_program
+from buddy_drill.commands import Document, DrillError, run_program
 
 ZONES = ("z0", "z1", "z2")
-# The first controller creates the cluster, and so leads it.
+# The control hosts move both leaders here before the event.
 CUT_ZONE = ZONES[0]
+GATEWAY_SOCKET_NAME = "nbd.sock"
+# In a host's output. The report can omit the host's own records, but never the cluster's.
+HOST_DIRECTORY = "host"
+CLUSTER_DIRECTORY = "cluster"
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(unix_time - time.time(), 0))
 
 
 @dataclass(frozen=True)
@@ -26,10 +35,16 @@ class Hosts:
     def list_all(self) -> list[str]:
         return self.controllers + self.servers + self.clients
 
+    def get_rack(self, host: str) -> str:
+        return f"r{self.servers.index(host)}"
+
 
 @dataclass(frozen=True)
 class Plan:
-    """Times are in seconds. The event lasts from fault_time to heal_time after load_start_time."""
+    """Times are in seconds. The event lasts from fault_time to heal_time after load_start_time.
+
+    The event "outage" is a cut that outlasts heal_time, until the end of the load.
+    """
 
     event: str
     load_start_time: float
@@ -41,13 +56,44 @@ class Plan:
     load_arguments: list[str]
     tenant_volume_count: int
     tenant_arguments: list[str]
-    volume_size: str = "50G"
-    working_set: str = "64M"
+    gateway_host_count: int
+    settings: list[str]
+    volume_size: str
+    working_set: str
+
+    def get_cut_period(self) -> tuple[float, float] | None:
+        end_times = {"cut": self.heal_time, "outage": self.duration}
+        return (self.fault_time, end_times[self.event]) if self.event in end_times else None
+
+    def list_gateway_hosts(self, hosts: Hosts) -> list[str]:
+        return hosts.clients[len(hosts.clients) - self.gateway_host_count:]
+
+    def get_elapsed_seconds(self) -> float:
+        return time.time() - self.load_start_time
+
+    def sleep_until(self, seconds: float) -> None:
+        sleep_until(self.load_start_time + seconds)
+
+
+@dataclass(frozen=True)
+class Deployment:
+    directory: Path
+    hosts: Hosts
+    # Each host uses the subdirectory of its name.
+    data_directory: Path
+    # The output of `buddy init --json`.
+    processes: list[Document]
+
+    def list_processes(self, role: str) -> list[Document]:
+        return [process for process in self.processes if process["role"] == role]
+
+    def map_server_hosts(self) -> dict[str, str]:
+        return {server["name"]: server["host"] for server in self.list_processes("server")}
 
 
 def format_topology(hosts: Hosts, servers_per_host: int, data_directory: Path) -> str:
     lines = [
-        f"[defaults]\ndata_directory = {json.dumps(str(data_directory / '{name}'))}",
+        f"[defaults]\ndata_directory = {json.dumps(str(data_directory / '{host}/{name}'))}",
         '[defaults.server]\ncapacity = "12T"\nallow_overcommit = true',
     ]
     for zone in ZONES:
@@ -55,9 +101,12 @@ def format_topology(hosts: Hosts, servers_per_host: int, data_directory: Path) -
         lines.append(f'[[controller]]\nhost = {json.dumps(controller)}\nzone = "{zone}"')
         lines += [
             f'[[server]]\nhost = {json.dumps(host)}\nzone = "{zone}"\n'
-            f'rack = "r{hosts.servers.index(host)}"\ncount = {servers_per_host}'
+            f'rack = "{hosts.get_rack(host)}"\ncount = {servers_per_host}'
             for host in servers
         ]
+    for host in hosts.clients:
+        address = f"unix:{data_directory / host / GATEWAY_SOCKET_NAME}"
+        lines.append(f"[[gateway]]\nhost = {json.dumps(host)}\nlisten = [{json.dumps(address)}]")
     return "\n".join(lines) + "\n"
 
 
@@ -68,6 +117,8 @@ def write_deployment(
         raise DrillError(f"--servers names {len(hosts.servers)} hosts, expected a multiple of 3")
     if len(set(hosts.list_all())) < len(hosts.list_all()):
         raise DrillError("a host is named twice, expected one role per host")
+    if not data_directory.is_absolute():
+        raise DrillError(f"--data-directory is {data_directory}, expected an absolute path")
     shutil.copytree(bundle, directory / "bundle")
     topology_path = directory / "topology.toml"
     topology = format_topology(hosts, servers_per_host, data_directory)
@@ -75,12 +126,20 @@ def write_deployment(
     if "0.1.0" in run_program([buddy, "--version"]).split():
         topology = topology.replace("\nallow_overcommit = true", "")  # It always overcommits.
     topology_path.write_text(topology)
-    run_program([buddy, "init", topology_path, "--output", directory / "cluster"])
-    description = {"hosts": asdict(hosts), "data_directory": str(data_directory)}
+    output = run_program([buddy, "init", topology_path, f"--output={directory}/cluster", "--json"])
+    description = {
+        "hosts": asdict(hosts),
+        "data_directory": str(data_directory),
+        "processes": json.loads(output),
+    }
     (directory / "deployment.json").write_text(json.dumps(description))
 
 
-def read_deployment(directory: Path) -> tuple[Hosts, Path]:
-    """Returns the hosts and their data directory."""
+def read_deployment(directory: Path) -> Deployment:
     description = json.loads((directory / "deployment.json").read_text())
-    return Hosts(**description["hosts"]), Path(description["data_directory"])
+    return Deployment(
+        directory.resolve(),
+        Hosts(**description["hosts"]),
+        Path(description["data_directory"]),
+        description["processes"],
+    )

@@ -104,6 +104,10 @@ class BenchRecords:
             "examples": [text for result in self.results for text in result[key]["examples"]],
         }
 
+    def discard_writes(self, is_discarded: npt.NDArray[np.bool_]) -> None:
+        """Empties the histograms of the samples that is_discarded selects."""
+        self._histograms[:, is_discarded] = 0
+
     def count_writes(self, start: float, end: float) -> Array:
         """Returns both groups' writes in [start, end), by latency bucket."""
         is_inside = (self.times >= start) & (self.times + self.sample_seconds <= end)

@@ -1,0 +1,76 @@
+"""Runs all hosts of a small deployment on this machine, each in a network namespace."""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from buddy_drill.commands import DrillError
+from buddy_drill.network import create_hosts, create_router, get_launcher
+
+from .plan import Hosts, sleep_until, write_deployment
+
+HOSTS = Hosts(
+    controllers=["10.1.0.1", "10.2.0.1", "10.3.0.1"],
+    servers=[f"10.{zone}.{rack}.1" for zone in (1, 2, 3) for rack in (1, 2)],
+    clients=["10.4.0.1", "10.4.0.2", "10.4.0.3"],
+)
+SETUP_SECONDS = 20
+SMALL_LOAD = [
+    *("--volumes=90", "--volume-size=1G", "--working-set=4M", "--rate=600"),
+    *("--periods", "30", "20", "30", "--settings=zone_bytes_per_second=1048576"),
+]
+PACKAGE_COMMAND = [sys.executable, "-B", "-m", "reference_run"]
+# Set inside the namespaces.
+ISOLATION_VARIABLE = "BUDDY_REHEARSAL_IS_ISOLATED"
+
+
+def enter_namespaces() -> None:
+    """Restarts this command in namespaces whose processes and links all end with it."""
+    if ISOLATION_VARIABLE not in os.environ:
+        options = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        command = ["unshare", *options, *PACKAGE_COMMAND, *sys.argv[1:]]
+        os.execvpe("unshare", command, os.environ | {ISOLATION_VARIABLE: "1"})
+
+
+def run_rehearsal(
+    bundle: Path,
+    output_directory: Path,
+    delays: dict[str, float],
+    pauses: list[tuple[str, float, float]],
+    run_arguments: list[str],
+) -> bool:
+    """`delays` count from the start time. A pause is a host, a time in the load and a length."""
+    for host in [*delays, *(host for host, _, _ in pauses)]:
+        if host not in HOSTS.list_all():
+            raise DrillError(f"a host is {host!r}, expected one of {HOSTS.list_all()}")
+    enter_namespaces()
+    output_directory.mkdir(parents=True)
+    create_router()
+    create_hosts(HOSTS.list_all())
+    with tempfile.TemporaryDirectory(prefix="buddy-rehearsal-", dir="/var/tmp") as directory:
+        deployment = Path(directory, "deployment")
+        write_deployment(deployment, bundle, HOSTS, 2, Path(directory, "data"))
+        start_time = round(time.time()) + 3
+        processes = {}
+        for host in HOSTS.list_all():
+            delay = max(start_time - time.time() + delays[host], 0) if host in delays else 0
+            command = [
+                *("sh", "-c", f'sleep {delay} && exec "$@"', "sh", *get_launcher(host)),
+                *(*PACKAGE_COMMAND, "run", deployment, "--host", host),
+                *(f"--start-at={start_time}", f"--setup-seconds={SETUP_SECONDS}"),
+                *(f"--output={output_directory / host}", *SMALL_LOAD, *run_arguments),
+            ]
+            processes[host] = subprocess.Popen(list(map(str, command)), start_new_session=True)
+        signals = [
+            (start + offset, host, number)
+            for host, start, seconds in pauses
+            for offset, number in ((0, signal.SIGSTOP), (seconds, signal.SIGCONT))
+        ]
+        for load_time, host, number in sorted(signals):
+            sleep_until(start_time + SETUP_SECONDS + load_time)
+            os.killpg(processes[host].pid, number)
+        return all([process.wait() == 0 for process in processes.values()])
