@@ -39,6 +39,40 @@ def test_bench_detects_data_changed_by_another_client(cluster):
     assert "sector 8: expected" in result.stdout
 
 
+def list_gateway_arguments(cluster, export):
+    """Returns a bench of the volume `disk` through the cluster's gateway."""
+    path = cluster.directory / "endpoints.txt"
+    path.write_text(f"{export}\r\n")
+    return ["bench", "--volume", "disk", "--gateway", f"unix:{cluster.socket}", "--endpoints", path]
+
+
+@pytest.mark.shared_cluster
+def test_bench_verifies_load_through_a_gateway(cluster):
+    cluster.create_volume("disk", "1M")
+    arguments = [*list_gateway_arguments(cluster, cluster.attach_volume("disk")), "--force"]
+    result = cluster.run_json(*arguments, "--prefill", "--duration", "1s", "--profile", "mixed",
+                              "--rate", 200, "--verify", "all")
+    assert result["writes"]["count"] > 0 and result["reads"]["count"] > 0
+    assert result["verified_bytes"] == 1024 * KIB and result["client_waits"]["count"] == 0
+
+    cluster.run("volume", "detach", "disk", "test")
+    assert "cannot attach disk" in cluster.run_failing(*arguments)
+    native_result = cluster.run_json(
+        "bench", "--volume", "disk", "--duration", 0, "--prefilled", "--verify", "all")
+    assert native_result["verified_bytes"] == 1024 * KIB
+
+
+@pytest.mark.shared_cluster
+def test_bench_refuses_a_gateway_without_endpoints_or_force(cluster):
+    token = "1-" + 32 * "a"
+    for export, options, message in (
+        (f"disk+{token}", [], "needs --force"),
+        (f"other+{token}", ["--force"], "without an endpoint is disk"),
+        ("disk", ["--force"], 'has "disk", expected exports'),
+    ):
+        assert message in cluster.run_failing(*list_gateway_arguments(cluster, export), *options)
+
+
 @pytest.mark.parametrize(
     "scenario", [SHORT_SCENARIO, QUICK_HEAL_SCENARIO], ids=["low_budgets", "default_budgets"]
 )

@@ -230,9 +230,9 @@ def list_run_figures(selection: HostSelection) -> Figures:
     yield "  outside the conditions: by a pause", len(names & find_paused_volumes(run))
     yield "Longest stall, ms", find_longest_stall_ms(selection)
     for key, title in (("send_delays", "Load generator's delay"), ("client_waits", "Client wait")):
-        # Releases up to 0.2.0 do not measure the client's wait.
-        p99_ms = max(result[key]["p99_ms"] if key in result else math.nan for result in results)
-        yield f"{title} p99, ms", p99_ms
+        # Neither a load through a gateway nor a release up to 0.2.0 measures the client's wait.
+        values = (result[key]["p99_ms"] for result in results if result.get(key, {}).get("count"))
+        yield f"{title} p99, ms", max(values, default=math.nan)
     if plan.get_cut_period():
         yield "Affected volumes", sum(volume.is_affected for volume in selection.volumes)
         yield "Stall of 99% of them, ms", find_stall_p99_ms(selection)

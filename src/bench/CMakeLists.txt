@@ -1,1 +1,1 @@
-add_component(bench buddy_client)
+add_component(bench buddy_client buddy_frontend)

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bench/bench_worker.h"
+#include "bench/gateway_client.h"
 #include "runtime/io_uring_runtime.h"
 
 namespace buddy {
@@ -42,6 +43,13 @@ Result<> validate_options(const BenchOptions& options) {
   const auto is_fraction = [](double value) { return value >= 0 && value <= 1; };
   if (options.slice_index >= std::min<size_t>(options.slice_count, options.volume_names.size())) {
     return reject("the slice index", options.slice_index, "less than the slice and volume counts");
+  }
+  for (size_t index = options.slice_index; options.gateway && index < options.volume_names.size();
+       index += options.slice_count) {
+    if (!options.gateway->endpoints.contains(options.volume_names[index])) {
+      return reject("a volume without an endpoint", options.volume_names[index],
+                    "one for each volume of the slice");
+    }
   }
   if (options.thread_count == 0) return reject("the thread count", 0, "at least 1");
   if (!(traffic.requests_per_second >= 0 && traffic.requests_per_second <= 1e9)) {
@@ -86,15 +94,26 @@ std::vector<BenchThread> distribute_volumes(const BenchOptions& options) {
   return threads;
 }
 
-void run_worker(const BenchPlan& plan, BenchThread& thread, EventLoop& loop,
-                BenchContext& context) {
+// The function owns its client.
+BenchWorker::AttachFunction create_attach_function(const BenchPlan& plan, BenchContext& context) {
+  if (plan.options.gateway) {
+    return std::bind_front(&GatewayClient::open_volume,
+                           std::make_shared<GatewayClient>(context.runtime, *plan.options.gateway));
+  }
   ClientOptions client_options = plan.client_options;
   client_options.on_request_sent = [&](Duration wait) {
     if (context.is_load_running) context.result.client_waits.record(wait);
   };
-  const auto client = create_client(loop, std::move(client_options));
-  BenchWorker worker(context, *client, plan.options, std::move(thread.names),
-                     std::move(thread.rates));
+  const std::shared_ptr<Client> client = create_client(context.runtime, std::move(client_options));
+  return [client, &plan](const std::string& name, BenchWorker::AttachCallback callback) {
+    client->attach_volume(name, plan.options.is_forced, std::move(callback));
+  };
+}
+
+void run_worker(const BenchPlan& plan, BenchThread& thread, EventLoop& loop,
+                BenchContext& context) {
+  BenchWorker worker(context, create_attach_function(plan, context), plan.options,
+                     std::move(thread.names), std::move(thread.rates));
   // The loop keeps running while it waits for the start, because attachments need keep-alives.
   std::unique_ptr<Timer> start_timer = loop.create_timer([&] {
     if (plan.start_time.wait_for(0s) != std::future_status::ready) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "attachment/endpoint.h"
 #include "common/units.h"
 
 namespace buddy {
@@ -43,6 +45,11 @@ struct ProbeOptions {
   Duration spread = 400ms;
 };
 
+struct GatewayTarget {
+  std::string address;
+  std::map<std::string, Endpoint> endpoints;  // By volume name.
+};
+
 struct BenchOptions {
   // The volumes of all slices. This process drives every slice_count-th, from slice_index.
   std::vector<std::string> volume_names;
@@ -51,6 +58,8 @@ struct BenchOptions {
   uint32_t thread_count = 1;
   // Fences other clients, and overwrites data that no bench has written.
   bool is_forced = false;
+  // Without it, the load uses the native client.
+  std::optional<GatewayTarget> gateway;
 
   // Writes every volume completely before the load.
   bool should_prefill = false;

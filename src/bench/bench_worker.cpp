@@ -21,10 +21,11 @@ std::vector<SectorRange> select_whole_volume(VerifiedVolume& volume) {
 
 }  // namespace
 
-BenchWorker::BenchWorker(BenchContext& context, Client& client, const BenchOptions& options,
-                         std::vector<std::string> names, std::vector<VolumeRate> rates)
+BenchWorker::BenchWorker(BenchContext& context, AttachFunction attach_volume,
+                         const BenchOptions& options, std::vector<std::string> names,
+                         std::vector<VolumeRate> rates)
     : context_(context),
-      client_(client),
+      attach_volume_(std::move(attach_volume)),
       options_(options),
       names_(std::move(names)),
       rates_(std::move(rates)),
@@ -46,10 +47,9 @@ void BenchWorker::attach_volumes() {
   while (started_count_ < names_.size() &&
          started_count_ - completed_count_ < kMaxConcurrentAttachments) {
     const size_t index = started_count_++;
-    client_.attach_volume(names_[index], options_.is_forced,
-                          [this, index](Result<std::shared_ptr<AttachedVolume>> volume) {
-                            handle_attachment(index, std::move(volume));
-                          });
+    attach_volume_(names_[index], [this, index](Result<std::shared_ptr<AttachedVolume>> volume) {
+      handle_attachment(index, std::move(volume));
+    });
   }
 }
 

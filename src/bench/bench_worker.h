@@ -17,9 +17,11 @@ namespace buddy {
 class BenchWorker {
  public:
   using Callback = std::function<void(Result<>)>;
+  using AttachCallback = Client::Callback<std::shared_ptr<AttachedVolume>>;
+  using AttachFunction = std::function<void(const std::string& name, AttachCallback)>;
 
   // `rates` is parallel to `names`. The referenced arguments must outlive it.
-  BenchWorker(BenchContext& context, Client& client, const BenchOptions& options,
+  BenchWorker(BenchContext& context, AttachFunction attach_volume, const BenchOptions& options,
               std::vector<std::string> names, std::vector<VolumeRate> rates);
 
   // Attaches, checks for foreign data and prefills. After a failure the worker can only be
@@ -38,7 +40,7 @@ class BenchWorker {
   void complete_preparation(Result<> outcome);
 
   BenchContext& context_;
-  Client& client_;
+  AttachFunction attach_volume_;
   const BenchOptions& options_;
   std::vector<std::string> names_;
   std::vector<VolumeRate> rates_;

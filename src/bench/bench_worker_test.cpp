@@ -111,44 +111,22 @@ class FakeVolume : public AttachedVolume {
   std::list<std::unique_ptr<Timer>> timers_;
 };
 
-class FakeClient : public Client {
- public:
-  FakeClient(Runtime& runtime, const FaultPlan& faults) : runtime_(runtime), faults_(faults) {}
-
-  void attach_volume(const std::string&, bool,
-                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
-    const VolumeId id{timers_.size() + 1};
-    timers_.push_back(runtime_.create_timer(
-        [this, id, callback] { callback(std::make_shared<FakeVolume>(runtime_, faults_, id)); }));
-    timers_.back()->start(1ms);
-  }
-  void open_volume(const std::string&, Callback<std::shared_ptr<OpenVolume>>) override { FAIL(); }
-  void change_attachments(const std::string&, proto::AttachmentChange,
-                          Callback<proto::AttachmentResult>) override {
-    FAIL();
-  }
-  void reserve_volume(const std::string&, bool, Callback<VolumeReservation>) override { FAIL(); }
-  void request_reconnect(const std::string&, Callback<void>) override { FAIL(); }
-  void look_up_volume(const std::string&, Callback<VolumeInfo>) override { FAIL(); }
-  void list_volumes(Callback<std::vector<std::string>>) override { FAIL(); }
-  void collect_metrics(MetricList&) const override {}
-
- private:
-  Runtime& runtime_;
-  const FaultPlan& faults_;
-  std::list<std::unique_ptr<Timer>> timers_;
-};
-
 class BenchWorkerTest : public testing::Test {
  protected:
   // Runs one volume at the given rate. The stall's times are offsets from the start of the load.
   void run_worker(double rate, Duration stall_start = 0s, Duration stall_end = 0s) {
     SimulatedWorld world;
     Runtime& runtime = world.add_host("bench");
-    FakeClient client(runtime, faults_);
+    std::unique_ptr<Timer> attach_timer;
+    const auto attach_volume = [&](const std::string&, BenchWorker::AttachCallback callback) {
+      attach_timer = runtime.create_timer([&, callback = std::move(callback)] {
+        callback(std::make_shared<FakeVolume>(runtime, faults_, VolumeId{1}));
+      });
+      attach_timer->start(1ms);
+    };
     BenchContext context{.runtime = runtime, .result = result_, .is_prefilled = true};
     context.record_history = [&](const HistoryRecord& record) { history_.push_back(record); };
-    BenchWorker worker(context, client, options_, {"volume"}, {{.mean_per_second = rate}});
+    BenchWorker worker(context, attach_volume, options_, {"volume"}, {{.mean_per_second = rate}});
     bool is_finished = false;
     worker.prepare_volumes([&](const Result<>& outcome) {
       ASSERT_TRUE(outcome);

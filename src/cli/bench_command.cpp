@@ -43,6 +43,22 @@ Result<std::set<std::string>> read_names(const std::string& path) {
   return std::set<std::string>(std::istream_iterator<std::string>(file), {});
 }
 
+Result<GatewayTarget> read_gateway_target(const std::string& address, const std::string& path) {
+  const auto words = read_names(path);
+  RETURN_IF_ERROR(words);
+  GatewayTarget target{.address = address};
+  for (const std::string& word : *words) {
+    const std::optional<Endpoint> endpoint = parse_endpoint(word);
+    if (!endpoint) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has {:?}, expected exports of `buddy volume attach --json`", path,
+                        word);
+    }
+    target.endpoints[endpoint->volume_name] = *endpoint;
+  }
+  return target;
+}
+
 Result<> create_volumes(const std::string& config_path, const std::vector<std::string>& names,
                         uint64_t size_bytes) {
   const auto admin = AdminClient::connect(config_path);
@@ -86,6 +102,10 @@ class BenchCommand : public Command {
     options.add_flag(
         "--force", bench_.is_forced,
         "Overwrite data that bench did not write, and fence any other attached client");
+    options.add("--gateway", gateway_address_,
+                "Send the load over NBD to unix:PATH or HOST:PORT. Needs --endpoints and --force");
+    options.add_path("--endpoints", endpoints_path_,
+                     "File with each volume's export from `buddy volume attach --json`");
     options.add_flag("--prefill", bench_.should_prefill, "Write every volume completely first");
     options.add_flag("--prefilled", bench_.is_prefilled, "Require the data of an earlier prefill");
   }
@@ -144,6 +164,16 @@ class BenchCommand : public Command {
   }
 
   Result<> check_arguments() const override {
+    if (gateway_address_.empty() != endpoints_path_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "give both --gateway and --endpoints, or none");
+    }
+    if (!gateway_address_.empty() && !bench_.is_forced) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--gateway {} needs --force, because the bench cannot check for other data "
+                        "through a gateway",
+                        gateway_address_);
+    }
     if (!bench_.volume_names.empty() || (!prefix_.empty() && volume_count_ > 0)) return {};
     if (volume_count_ == 0 || volume_count_ > kMaxTemporaryVolumeCount || bench_.slice_count != 1) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -165,6 +195,11 @@ class BenchCommand : public Command {
       auto names = read_names(affected_path_);
       RETURN_IF_ERROR(names);
       bench_.affected_volumes = std::move(*names);
+    }
+    if (!gateway_address_.empty()) {
+      auto target = read_gateway_target(gateway_address_, endpoints_path_);
+      RETURN_IF_ERROR(target);
+      bench_.gateway = std::move(*target);
     }
     if (!prefix_.empty()) add_numbered_volumes();
     if (!bench_.volume_names.empty()) return run_and_report(global);
@@ -238,12 +273,14 @@ class BenchCommand : public Command {
   bool should_wait_for_start_ = false;
   std::optional<Duration> changes_end_;
   std::string affected_path_;
+  std::string gateway_address_;
+  std::string endpoints_path_;
   std::string output_path_;
   std::string history_path_;
 };
 
 const CommandRegistration<BenchCommand> kBench(
-    "bench", "Send load through the native client, and verify every read");
+    "bench", "Send load through the native client or a gateway, and verify every read");
 
 }  // namespace
 }  // namespace buddy

@@ -9,8 +9,8 @@
 #include "common/check.h"
 #include "common/lifetime.h"
 #include "common/log.h"
+#include "frontend/nbd/nbd_client_connection.h"
 #include "rpc/lineage.h"
-#include "simulator/cluster/nbd_client_connection.h"
 #include "simulator/cluster/simulated_administrator.h"
 
 namespace buddy {

@@ -34,6 +34,7 @@ class NbdClientConnection {
 
   void handle_data(ByteSpan bytes);
   // These return false, and leave `input` undefined, if the message is incomplete.
+  bool consume_greeting(ByteSpan& input);
   bool consume_option_reply(ByteSpan& input);
   bool consume_reply(ByteSpan& input);
 

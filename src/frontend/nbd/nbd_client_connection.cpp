@@ -1,4 +1,4 @@
-#include "simulator/cluster/nbd_client_connection.h"
+#include "frontend/nbd/nbd_client_connection.h"
 
 #include "common/check.h"
 
@@ -25,18 +25,31 @@ void NbdClientConnection::send_command(const nbd::RequestHeader& header, Buffer 
 
 void NbdClientConnection::handle_data(ByteSpan bytes) {
   received_.insert(received_.end(), bytes.begin(), bytes.end());
-  while (refusal_) {
-    ByteSpan input = received_;
-    if (nbd::Greeting greeting; state_ == State::kGreeting) {
-      if (!consume_struct(input, greeting)) return;
-      state_ = State::kOption;
-    } else if (!(state_ == State::kOption ? consume_option_reply(input) : consume_reply(input))) {
+  for (ByteSpan unread = received_; refusal_;) {
+    ByteSpan input = unread;
+    const bool is_complete = state_ == State::kGreeting ? consume_greeting(input)
+                             : state_ == State::kOption ? consume_option_reply(input)
+                                                        : consume_reply(input);
+    if (!is_complete) {
+      received_.erase(received_.begin(), received_.end() - std::ssize(unread));
       return;
     }
-    received_.erase(received_.begin(), received_.end() - std::ssize(input));
+    unread = input;
   }
   const auto on_closed = handlers_.on_closed;
   on_closed(Error(refusal_.error()));
+}
+
+bool NbdClientConnection::consume_greeting(ByteSpan& input) {
+  nbd::Greeting greeting;
+  if (!consume_struct(input, greeting)) return false;
+  if (greeting.magic != nbd::kGreetingMagic) {
+    refusal_ = make_error(ErrorCode::kProtocolViolation,
+                          "the greeting starts with {:#x}, expected an NBD server's {:#x}",
+                          greeting.magic.value(), nbd::kGreetingMagic);
+  }
+  state_ = State::kOption;
+  return true;
 }
 
 bool NbdClientConnection::consume_option_reply(ByteSpan& input) {
