@@ -42,7 +42,7 @@ class FakeVolume : public AttachedVolume {
   FakeVolume(Runtime& runtime, const FaultPlan& faults, VolumeId id)
       : runtime_(runtime), faults_(faults), id_(id) {}
 
-  VolumeInfo get_info() const override { return {id_, kVolumeBytes}; }
+  VolumeInfo get_info() const override { return {.id = id_, .size_bytes = kVolumeBytes}; }
 
   void read(uint64_t offset, uint64_t length, Callback<Buffer> callback) override {
     const Defect defect = select_defect();
