@@ -66,7 +66,8 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
       reservation_(host.get_runtime(), attachments_),
       gate_(host.get_runtime(), host.get_clients(), attachments_, reservation_),
       barrier_(host.get_runtime()),
-      notifier_(host.get_runtime(), host.get_clients()),
+      notifier_(host.get_runtime(), host.get_clients(),
+                /*was_opened=*/log_.get_copy().get_last_sequence() != 0),
       reader_(host, volume, view),
       merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }),
       lineage_(host, view, log_, attachments_, reservation_, reader_) {}
@@ -190,6 +191,9 @@ Answer Primary::decide_control_request(const PendingRequest& request) {
     case Operation::kRequestReconnect:
       return {notifier_.request_reconnect(request, attachments_.get_table())};
     default:
+      // An empty log tells later primaries that the volume has had no reader.
+      if (log_.get_copy().get_last_sequence() == 0)
+        attachments_.append_table(attachments_.get_table());
       notifier_.record_reader(request.client, (request.header.flags & kReaderFlag) != 0);
       return {};
   }

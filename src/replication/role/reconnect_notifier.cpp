@@ -41,8 +41,7 @@ ReplyStatus ReconnectNotifier::advance_request(VolumeId volume, const std::set<C
                                                Progress& progress) {
   const MonotonicTime now = runtime_.get_time();
   if (!progress.is_sent) {
-    // Readers need this time to announce themselves to a new primary.
-    bool are_all_reachable = now >= start_time_ + kClientPresenceTimeout;
+    bool are_all_reachable = now >= discovery_end_time_;
     for (const ClientId client : clients) {
       are_all_reachable &= clients_.probe_path(client, progress.start_time,
                                                /*accepts_write=*/false) == ClientPath::kConfirmed;

@@ -16,8 +16,11 @@ namespace buddy {
 // connection.
 class ReconnectNotifier {
  public:
-  ReconnectNotifier(Runtime& runtime, ClientDirectory& clients)
-      : runtime_(runtime), clients_(clients), start_time_(runtime.get_time()) {}
+  // With `was_opened`, an earlier epoch may have had readers.
+  ReconnectNotifier(Runtime& runtime, ClientDirectory& clients, bool was_opened)
+      : runtime_(runtime),
+        clients_(clients),
+        discovery_end_time_(runtime.get_time() + (was_opened ? kClientPresenceTimeout : 0s)) {}
 
   // See Operation::kAnnounceReader.
   void record_reader(ClientId client, bool is_reading);
@@ -38,7 +41,8 @@ class ReconnectNotifier {
 
   Runtime& runtime_;
   ClientDirectory& clients_;
-  const MonotonicTime start_time_;
+  // The readers of earlier epochs have until then to announce themselves.
+  const MonotonicTime discovery_end_time_;
   // Those without attachments. An absent one counts until another comes, because it may be cut off.
   std::set<ClientId> readers_;
   std::map<ClientId, Progress> requests_;  // By requester.

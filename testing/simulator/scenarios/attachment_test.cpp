@@ -199,6 +199,25 @@ TEST_F(AttachmentTest, ReconnectReachesIdleClientsAfterAFailoverOrFails) {
   EXPECT_TRUE(request_reconnect());
 }
 
+TEST_F(AttachmentTest, ReconnectOfAnUnwrittenVolumeWaitsOnlyIfAnEarlierEpochHadAReader) {
+  volume = cluster->create_volume();
+  name = cluster->get_volume(volume).name;
+  const User& reading_user = add_user();
+  int notice_count = 0;
+  reading_user.volume->set_reconnect_handler([&] { ++notice_count; });
+  const Handle reader = reading_user.volume->create_view({});
+  ASSERT_TRUE(read_block(reader));
+  const Duration start_time = cluster->get_world().get_time();
+  EXPECT_TRUE(request_reconnect());
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 100ms);
+
+  get_network().isolate_host(reading_user.host);
+  fail_primary();
+  cluster->get_world().schedule(1s, [&] { get_network().heal_partitions(); });
+  EXPECT_TRUE(request_reconnect());
+  EXPECT_EQ(notice_count, 2);
+}
+
 TEST_F(AttachmentTest, ListByGatewayFollowsChangesFailoversAndTakeovers) {
   proto::AttachmentChange change = make_attach("remote", /*replaced_name=*/"vm");
   change.mutable_attach()->set_gateway("host-b");
@@ -222,7 +241,7 @@ TEST_F(AttachmentTest, ListByGatewayFollowsChangesFailoversAndTakeovers) {
 TEST(AttachmentScaleTest, ZoneLossAddsNoAttachEntryRequestOrStall) {
   const char* setting = std::getenv("BUDDY_ATTACHMENT_COUNT");
   const size_t count = setting != nullptr ? std::stoul(setting) : 300;
-  Deployment cluster({.server_count = static_cast<uint32_t>(std::max<size_t>(9, count / 1000)),
+  Deployment cluster({.server_count = static_cast<uint32_t>(std::max<size_t>(9, count / 5000)),
                       .client_count = 0});
   SimulatedWorld& world = cluster.get_world();
   world.run_for(5s);
