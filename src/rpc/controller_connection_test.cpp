@@ -17,10 +17,19 @@ struct FakeController {
                            [this](std::unique_ptr<Stream> stream) {
                              channel = accept_channel(
                                  this->host, std::move(stream), credential, Service::kController,
-                                 {.on_frame = [this](Frame&) { ++received_count; }});
+                                 {.on_frame = [this](Frame& frame) { handle_frame(frame); }});
                              send_leadership();
                            })
                    .value();
+  }
+
+  void handle_frame(const Frame& frame) {
+    proto::Leadership reply;
+    if (frame.type == FrameType::kLeadership && frame.decode_message(reply)) {
+      followed_term = reply.followed_term();
+    } else {
+      ++received_count;
+    }
   }
 
   void send_leadership() {
@@ -41,6 +50,7 @@ struct FakeController {
   std::unique_ptr<Timer> timer = host.create_timer([this] { send_leadership(); });
   proto::Leadership leadership;
   int received_count = 0;
+  uint64_t followed_term = 0;  // From the answer to an outdated claim.
 };
 
 class ControllerConnectionTest : public testing::Test {
@@ -72,6 +82,7 @@ TEST_F(ControllerConnectionTest, FollowsTheHighestTermAndIgnoresTheDeposedLeader
   world_.run_for(1s);
   EXPECT_EQ(received_count_, 0);
   EXPECT_EQ(first_.received_count, 0);
+  EXPECT_EQ(first_.followed_term, 2U);
   EXPECT_EQ(second_.received_count, 1);
 
   second_.set_leadership(false, 2);
