@@ -65,3 +65,14 @@ Adding `unlock` gave three counterexamples.
 `OwnershipPropertyTest` runs 5,000 random histories against the code. By itself it detects 13 of the module's 20 seeded
 bugs. Of the other seven, three only refuse a client, and four need what it lacks: a duplicated command, two guests with one token,
 a destination without a permit, or a rejected reconnect followed by another writer. A scenario test detects each of the 20.
+
+## What an independent tester found
+
+All four lay outside the model, in what I had taken for plumbing.
+
+| find | cause | fix |
+| --- | --- | --- |
+| After the upgrade, a second process used an idle guest's tag, and the guest then overwrote it | A volume's record of a tag has no process, so B9 began only at the first reconnect | The session file's process becomes a marker, which refuses other identified processes |
+| A guest behind `qemu-nbd` wrote as a new client after `systemctl restart` | The model's relays forward bytes, but this one sends its own `DISC`. The test had used `SIGKILL` | A known re-exporter's `DISC` is a break. Distrusting every unidentified `DISC` would lock a name at the second run of any script. Over TCP it remains an assumption |
+| A reader continued after a rollback, if an `unlock` had preceded that | The gateway learns of an `unlock` only at the next open | An `unlock` voids an obsolete marker only if it provably followed the change. The cost is a second `unlock` in the other order |
+| `attach --name vm1 --replace TYPO` printed the old URI | The check for a repetition compared two null pointers | Both names must exist, or have ended lately |

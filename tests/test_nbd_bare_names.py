@@ -324,7 +324,8 @@ def test_guest_is_stale_once_another_has_resumed_its_unidentified_attachment(clu
     assert cluster.read_byte("disk") == 0x22
 
 
-def test_restart_of_qemu_nbd_admits_no_second_writer(cluster, gateway, exit_stack):
+@pytest.mark.parametrize("is_graceful", [False, True])
+def test_restart_of_qemu_nbd_admits_no_second_writer(cluster, gateway, exit_stack, is_graceful):
     def start_relay():
         return start_proxy_program(gateway, lambda address: [
             "qemu-nbd", "-t", "-f", "raw", "-x", "disk", "-k", address, gateway.get_uri("disk")])
@@ -332,6 +333,10 @@ def test_restart_of_qemu_nbd_admits_no_second_writer(cluster, gateway, exit_stac
     with start_relay() as relay:
         guest = exit_stack.enter_context(start_qemu(relay, 30))
         assert guest.write(0x11)
+        if is_graceful:
+            relay.process.terminate()
+            # It stays a zombie, so that its process group can still be killed.
+            os.waitid(os.P_PID, relay.process.pid, os.WEXITED | os.WNOWAIT)
     assert not try_write(gateway.get_uri("disk"), 0xaa)
     with start_relay():
         assert guest.write(0x12)

@@ -66,6 +66,19 @@ TEST_F(TokenTest, AttachIsIdempotentOnlyWithEqualOptions) {
   EXPECT_NE(create_token("name: 'next' replaced_name: 'next'"), second);
 }
 
+TEST_F(TokenTest, AttachWithAWrongPredecessorReturnsNoExistingToken) {
+  create_token("name: 'one'");
+  const std::string token = create_token("name: 'two' source_name: 'one'");
+  EXPECT_EQ(create_token("name: 'two' source_name: 'one'"), token);
+  for (const std::string option :
+       {"replaced_name: 'typo'", "replaced_name: 'two'", "source_name: 'typo'",
+        "source_name: 'one'", "source_name: 'two'"}) {
+    EXPECT_FALSE(attach("name: 'one' " + option)) << option;
+  }
+  ASSERT_TRUE(detach("one"));
+  EXPECT_EQ(create_token("name: 'two' source_name: 'one'"), token);
+}
+
 TEST_F(TokenTest, ReconnectFencesTheEarlierConnection) {
   const std::string token = create_token("name: 'vm'");
   const Outcome first = open_token(token, make_peer(kUnidentified));

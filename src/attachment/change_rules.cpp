@@ -245,6 +245,7 @@ class ChangeRules {
     }
     table_.clear_is_locked();
     table_.set_unlock_count(table_.unlock_count() + 1);
+    table_.set_rollback_count_at_unlock(table_.rollback_count());
     return nullptr;
   }
 
@@ -348,12 +349,19 @@ class ChangeRules {
                       "--shared, --read-only and --migrate-from exclude each other");
   }
 
-  Outcome repeat_attach(const Entry& existing, const Change::Attach& request) const {
+  Outcome repeat_attach(const Entry& existing, const Change::Attach& request) {
+    // A misspelled name must not return the export of the client that it was to replace.
+    for (const std::string& name : {request.replaced_name(), request.source_name()}) {
+      if (!name.empty() && !has_ended(name)) RETURN_IF_ERROR(get_by_name(name));
+    }
+    const Entry* source = find_unfenced(request.source_name());
+    const bool is_source_current = source == nullptr || (source->role() == Entry::WRITER &&
+                                                         existing.role() == Entry::SUCCESSOR);
     if ((existing.gateway() == request.gateway() || existing.is_preemptible()) &&
         existing.is_read_only() == request.is_read_only() &&
         existing.is_preemptible() == request.is_preemptible() &&
         (existing.role() == Entry::SHARED_WRITER) == request.is_shared() &&
-        find_by_name(table_, request.replaced_name()) == find_fenced(request.replaced_name())) {
+        find_unfenced(request.replaced_name()) == nullptr && is_source_current) {
       return &existing;
     }
     return make_error(
@@ -439,9 +447,9 @@ class ChangeRules {
            std::ranges::count(table_.ended_names(), name) != 0;
   }
 
-  const Entry* find_fenced(const std::string& name) const {
+  const Entry* find_unfenced(const std::string& name) const {
     const Entry* entry = find_by_name(table_, name);
-    return entry != nullptr && entry->role() == Entry::FENCED ? entry : nullptr;
+    return entry != nullptr && entry->role() != Entry::FENCED ? entry : nullptr;
   }
 
   Entry* find_process(const proto::ProcessIdentity& process) {

@@ -7,6 +7,7 @@
 #include "attachment/endpoint.h"
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
+#include "cli/name_option.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -34,26 +35,10 @@ std::string format_uri(const std::string& address, const std::string& export_nam
               : fmt::format("nbd://{}/{}", address, export_name);
 }
 
-// An empty value, as from an unset shell variable, must not count as an absent option.
-Result<std::string> parse_nonempty(const std::string& text) {
-  if (!text.empty() &&
-      std::ranges::all_of(text, [](char byte) { return byte > ' ' && byte <= '~'; })) {
-    return text;
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid name {:?}: expected printable ASCII characters without spaces", text);
-}
-
 class AttachmentCommand : public AdminCommand {
  protected:
   void declare_options(OptionList& options) override {
-    options.add("VOLUME", volume_name_, "The volume's name").set_required();
-  }
-
-  static Option& add_name(OptionList& options, std::string name, std::string& target,
-                          std::string description) {
-    return options.add_parsed(std::move(name), target, std::move(description), "NAME",
-                              parse_nonempty, std::identity());
+    add_name_option(options, "VOLUME", volume_name_, "The volume's name").set_required();
   }
 
   // Prints `message`, or with --json the attachments after the change.
@@ -76,12 +61,15 @@ class AttachmentCommand : public AdminCommand {
 class AttachCommand : public AttachmentCommand {
   void declare_options(OptionList& options) override {
     AttachmentCommand::declare_options(options);
-    add_name(options, "--name", name_, "The attachment's name, such as that of the VM")
+    add_name_option(options, "--name", name_, "The attachment's name, such as that of the VM")
         .set_required();
-    add_name(options, "--gateway", gateway_, "The gateway that serves it, if there are several");
-    add_name(options, "--replace", replaced_name_, "Detach this attachment in the same step");
-    add_name(options, "--migrate-from", source_name_,
-             "Read beside this writer, and replace it at the first write or when it is detached");
+    add_name_option(options, "--gateway", gateway_,
+                    "The gateway that serves it, if there are several");
+    add_name_option(options, "--replace", replaced_name_,
+                    "Detach this attachment in the same step");
+    add_name_option(
+        options, "--migrate-from", source_name_,
+        "Read beside this writer, and replace it at the first write or when it is detached");
     options.add_flag("--shared", is_shared_, "Write beside the other shared attachments");
     options.add_flag("--read-only", is_read_only_, "Only read, beside any writer");
     options.add_flag("--preempt", is_preemptible_,
@@ -153,8 +141,9 @@ class AttachCommand : public AttachmentCommand {
 class DetachCommand : public AttachmentCommand {
   void declare_options(OptionList& options) override {
     AttachmentCommand::declare_options(options);
-    add_name(options, "NAME", name_, "The attachment's name, as in `volume show`");
-    add_name(options, "--gateway", gateway_, "Instead of NAME: all attachments at this gateway");
+    add_name_option(options, "NAME", name_, "The attachment's name, as in `volume show`");
+    add_name_option(options, "--gateway", gateway_,
+                    "Instead of NAME: all attachments at this gateway");
     options.add_flag("--if-successor", requires_successor_,
                      "Only if NAME has not become the writer, after a failed migration");
   }

@@ -7,6 +7,7 @@
 #include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
+#include "cli/name_option.h"
 #include "cli/volume_size.h"
 #include "cli/volume_traffic.h"
 #include "command_line/output.h"
@@ -209,7 +210,8 @@ class ListCommand : public AdminCommand {
                        "STATE", parse_state, format_state);
     options.add("--server", server_, "Only volumes with a copy on this server");
     options.add("--name", name_part_, "Only volumes whose name contains this");
-    options.add("--gateway", gateway_, "Only volumes with an attachment at this gateway");
+    add_name_option(options, "--gateway", gateway_,
+                    "Only volumes with an attachment at this gateway");
   }
 
   Result<> execute() override {

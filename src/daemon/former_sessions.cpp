@@ -68,15 +68,21 @@ std::optional<ProcessId> decode_process(const StoredSession& stored) {
   std::string boot_id;
   const bool is_parsed =
       static_cast<bool>(peer_ids >> pid >> separator >> start_ticks >> separator >> boot_id);
-  std::string parent_id;
-  const bool is_client =
-      stored.key != 0 ? stored.key >> kKeyKindShift == kProcessKeyKind
-                      : stored.is_process != 0 && stored.tag[0] == 0 && !(peer_ids >> parent_id);
-  if (!is_client) return std::nullopt;
   if (stored.version == kLastVersion && stored.pid != 0) {
     return ProcessId{stored.boot_hash, stored.pid_namespace, stored.pid, stored.start_ticks};
   }
   return is_parsed ? make_process_id(boot_id, pid, start_ticks) : std::nullopt;
+}
+
+// The peer's process was no proxy.
+bool is_direct(const StoredSession& stored) {
+  const std::string peer_ids = decode_text(stored.peer_ids);
+  return stored.is_process != 0 && peer_ids.find('\n') >= peer_ids.size() - 1;
+}
+
+bool is_known_by_process(const StoredSession& stored) {
+  return stored.key != 0 ? stored.key >> kKeyKindShift == kProcessKeyKind
+                         : is_direct(stored) && stored.tag[0] == 0;
 }
 
 FormerSession decode_session(const StoredSession& stored) {
@@ -85,7 +91,9 @@ FormerSession decode_session(const StoredSession& stored) {
   return {.path = path,
           .tag = decode_text(stored.tag),
           .peer_id = peer_ids.substr(0, peer_ids.find('\n')),
-          .process = decode_process(stored),
+          .process = is_known_by_process(stored) ? decode_process(stored) : std::nullopt,
+          .tag_process =
+              stored.tag[0] != 0 && is_direct(stored) ? decode_process(stored) : std::nullopt,
           .volume = stored.volume,
           .snapshot_sequence = is_snapshot_path(path) ? stored.owner : 0,
           .role = stored.role,
@@ -104,6 +112,11 @@ bool FormerSession::must_be_refused() const {
 }
 
 std::optional<MarkerRecord> FormerSession::make_marker() const {
+  // The volume's record of a tag lacks its process.
+  if (!process && tag_process && !is_ended && !is_snapshot_path(path)) {
+    return MarkerRecord{
+        .export_name = get_export_name(), .process = tag_process, .identity = {.volume = volume}};
+  }
   // The primary decides about a tag. An ended process may still have an attachment.
   if (!process && (is_ended || !tag.empty())) return std::nullopt;
   return MarkerRecord{.export_name = get_export_name(),

@@ -25,6 +25,8 @@ struct FormerSession {
   std::string peer_id;
   // Empty if the client was anonymous or known only by its tag.
   std::optional<ProcessId> process;
+  // The process that last connected directly with `tag`.
+  std::optional<ProcessId> tag_process;
   VolumeId volume{};
   uint64_t snapshot_sequence = 0;
   Role role{};

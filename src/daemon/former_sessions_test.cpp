@@ -79,9 +79,13 @@ TEST(FormerSessionsTest, ProxiesAndAddressesAreUnidentified) {
   EXPECT_FALSE(marker.value().process || marker.value().is_revoked);
 }
 
-TEST(FormerSessionsTest, OnlyTheFormerUserOfATagHasAMarker) {
+TEST(FormerSessionsTest, OnlyTheDirectUsersOfATagHaveMarkers) {
+  SessionBuilder relayed(3, kWriter, kProcess + std::string("\n70/12"));
+  EXPECT_FALSE(relayed.set_tag("vm").set_recorded_key(2).convert_to_marker());
   SessionBuilder session(3, kWriter, kProcess);
-  EXPECT_FALSE(session.set_tag("vm").set_recorded_key(2).convert_to_marker());
+  const MarkerRecord user = session.set_tag("vm").set_recorded_key(2).convert_to_marker().value();
+  EXPECT_EQ(user.process.value().pid, 71);
+  EXPECT_FALSE(user.is_revoked);
   const MarkerRecord marker = session.set_recorded_key(1).convert_to_marker().value();
   EXPECT_EQ(marker.export_name, "disk+vm");
   EXPECT_TRUE(marker.is_revoked);

@@ -86,6 +86,7 @@ bool ExportHandle::may_abort_connection() const {
 }
 
 void ExportHandle::disconnect(const std::function<void()>& on_released) {
+  group_->is_broken |= connection_.get_peer().is_reexporter;
   if (std::erase(group_->connections, &connection_) == 0 || !group_->connections.empty()) {
     return on_released();
   }

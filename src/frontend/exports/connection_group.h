@@ -32,7 +32,7 @@ struct ConnectionGroup {
 
   // Those that may submit further requests, or whose requests precede a release.
   std::vector<PeerConnection*> connections;
-  // A connection has ended without a disconnect command, so its client may return.
+  // A connection has ended without a disconnect command of its guest, which may therefore return.
   bool is_broken = false;
   std::unique_ptr<RetriedChange> release;  // Only in kReleasing.
   std::function<void()> on_ended;

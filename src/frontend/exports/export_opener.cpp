@@ -142,7 +142,8 @@ class ExportOpener::Opening {
       peer_.process = peer_.job_parent;
     }
     if (name_.may_have_markers()) {
-      context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_);
+      context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_,
+                                     table_.rollback_count_at_unlock());
     }
     if (const Result<> result_of_check = check_markers(); !result_of_check) {
       return fail(result_of_check.error());
@@ -152,6 +153,10 @@ class ExportOpener::Opening {
 
   Result<> check_markers() const {
     if (!name_.may_have_markers()) return {};
+    // An unidentified peer may be that process, which the earlier release could identify.
+    if (name_.kind == Kind::kFormerTag && peer_.process) {
+      RETURN_IF_ERROR(context_.markers.check_tag_user(name_.get_marker_name(), *peer_.process));
+    }
     return context_.markers.check_peer(name_.get_marker_name(), peer_.process, identity_);
   }
 

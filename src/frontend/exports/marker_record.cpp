@@ -6,7 +6,8 @@ namespace {
 // The export's name follows.
 struct StoredMarker {
   uint16_t has_process = 0;
-  uint16_t is_revoked = 0;
+  uint8_t is_revoked = 0;
+  uint8_t was_obsolete = 0;
   uint32_t boot_hash = 0;
   uint32_t pid_namespace = 0;
   uint32_t pid = 0;
@@ -30,7 +31,8 @@ ExportIdentity get_export_identity(const std::string& path, const SnapshotInfo& 
 std::string encode_marker(const MarkerRecord& record) {
   const ProcessId process = record.process.value_or(ProcessId());
   const StoredMarker stored{.has_process = static_cast<uint16_t>(record.process.has_value()),
-                            .is_revoked = static_cast<uint16_t>(record.is_revoked),
+                            .is_revoked = static_cast<uint8_t>(record.is_revoked),
+                            .was_obsolete = static_cast<uint8_t>(record.was_obsolete),
                             .boot_hash = process.boot_hash,
                             .pid_namespace = process.pid_namespace,
                             .pid = process.pid,
@@ -47,7 +49,8 @@ std::optional<MarkerRecord> decode_marker(std::string_view encoded) {
   MarkerRecord record{.export_name = std::string(encoded.substr(sizeof(stored))),
                       .identity = stored.identity,
                       .last_check = stored.last_check,
-                      .is_revoked = stored.is_revoked != 0};
+                      .is_revoked = stored.is_revoked != 0,
+                      .was_obsolete = stored.was_obsolete != 0};
   if (stored.has_process != 0) {
     record.process = {stored.boot_hash, stored.pid_namespace, stored.pid, stored.start_ticks};
   }

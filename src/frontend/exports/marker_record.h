@@ -44,6 +44,8 @@ struct MarkerRecord {
   UnlockState last_check;
   // The marker refuses its client whatever the name means. Only an upgrade sets this.
   bool is_revoked = false;
+  // The name already meant something else at last_check.
+  bool was_obsolete = false;
 };
 
 std::string encode_marker(const MarkerRecord& record);

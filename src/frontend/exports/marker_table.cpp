@@ -26,8 +26,6 @@ bool may_be_client(const MarkerRecord& record, const std::optional<ProcessId>& p
          may_be_same_process(encode_process(*record.process), encode_process(*process));
 }
 
-// Whether an operator has declared the marker's client stopped. That says nothing about a process
-// that was not fenced then, such as one that a later rollback has fenced.
 bool has_later_unlock(const MarkerRecord& record, const UnlockState& current) {
   const ExportIdentity& checked = record.last_check.identity;
   // Every `unlock` follows the sessions of a converted marker, which does not know its cluster.
@@ -37,8 +35,17 @@ bool has_later_unlock(const MarkerRecord& record, const UnlockState& current) {
   if (checked.volume != current.identity.volume) {
     return checked.volume < current.identity.volume && current.unlock_count != 0;
   }
-  return current.unlock_count > record.last_check.unlock_count &&
-         (!record.process || checked.version == current.identity.version);
+  return current.unlock_count > record.last_check.unlock_count;
+}
+
+// Whether that `unlock` provably came after the name had lost the marker's meaning. Until then, the
+// operator had no reason to stop a process or a reader.
+bool was_obsolete_at_unlock(const MarkerRecord& record, const UnlockState& current,
+                            uint64_t rollback_count_at_unlock) {
+  const bool is_snapshot = record.export_name.find('@') != std::string::npos;
+  return record.is_revoked || record.was_obsolete ||
+         record.last_check.identity.volume != current.identity.volume ||
+         (!is_snapshot && record.identity.version < rollback_count_at_unlock);
 }
 
 }  // namespace
@@ -114,18 +121,38 @@ Result<> MarkerTable::check_peer(const std::string& name, const std::optional<Pr
 }
 
 void MarkerTable::apply_unlocks(const std::string& name, const ExportIdentity& identity,
-                                const UnlockState& current) {
+                                const UnlockState& current, uint64_t rollback_count_at_unlock) {
   for (const auto& marker : list_markers(name)) {
-    const MarkerRecord& record = marker->record;
-    if (has_later_unlock(record, current) && (!record.process || is_obsolete(record, identity))) {
+    MarkerRecord& record = marker->record;
+    if (has_later_unlock(record, current) &&
+        (is_obsolete(record, identity)
+             ? was_obsolete_at_unlock(record, current, rollback_count_at_unlock)
+             : !record.process)) {
       marker->may_client_return = false;
       if (marker->state != State::kInUse || is_obsolete(record, identity)) {
         remove_marker(*marker);
         continue;
       }
     }
+    record.was_obsolete = is_obsolete(record, identity);
     record_check(*marker, current);
   }
+}
+
+Result<> MarkerTable::check_tag_user(const std::string& name, const ProcessId& process) const {
+  for (const auto& marker : list_markers(name)) {
+    const MarkerRecord& record = marker->record;
+    if (record.is_revoked || !record.process || record.process == process ||
+        runtime_.get_process_state(*record.process) != ProcessState::kRunning) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::kAttachedElsewhere,
+        "process {0} has used this tag since before the upgrade, and still runs; read the volume "
+        "as {1}+ro, or run `buddy volume attach {1} --name NAME` with --replace or --migrate-from",
+        record.process->pid, get_volume_name(name));
+  }
+  return {};
 }
 
 VolumeId MarkerTable::find_volume(const std::string& name, const ProcessId& process) const {

@@ -104,11 +104,19 @@ TEST_F(MarkerTest, UnlockInAnotherClusterCountsOnlyAfterARefusal) {
   start_writer(kRemote);
 }
 
-TEST_F(MarkerTest, UnlockBeforeARollbackDoesNotConcernAProcess) {
-  close_client(open_as(1, "disk+ro"));
-  run_command("unlock {}");
-  roll_back_volume();
-  expect_refusal(1, "disk+ro");
+TEST_F(MarkerTest, OnlyAnUnlockAfterTheRollbackVoidsAMarker) {
+  for (const uint32_t pid : {1U, kRemote}) {
+    NbdTestClient& reader = open_as(pid, "disk+ro");
+    run_command("unlock {}");
+    roll_back_volume();
+    close_client(reader);
+    expect_refusal(pid, "disk+ro");
+    run_command("unlock {}");
+    close_client(open_as(pid, "disk+ro"));
+    roll_back_volume();
+    run_command("unlock {}");
+    disconnect_client(open_as(pid, "disk+ro"));
+  }
 }
 
 TEST_F(MarkerTest, UnlockDuringAHandshakeDoesNotConcernItsClient) {

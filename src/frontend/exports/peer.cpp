@@ -25,6 +25,15 @@ bool is_persist_option(const std::string& argument) {
   return argument.starts_with("-p") || argument.starts_with("--p");
 }
 
+// `qemu-nbd --connect` serves only the kernel, which does not reconnect.
+bool is_reexporter(const std::string& program, const std::vector<std::string>& arguments) {
+  const auto is_connect_option = [](const std::string& argument) {
+    return argument.starts_with("-c") || argument.starts_with("--connect");
+  };
+  return program == "qemu-storage-daemon" || program == "nbdkit" ||
+         (program == "qemu-nbd" && std::ranges::none_of(arguments, is_connect_option));
+}
+
 }  // namespace
 
 Peer classify_peer(const PeerIdentity& identity, const std::vector<std::string>& direct_clients) {
@@ -36,6 +45,7 @@ Peer classify_peer(const PeerIdentity& identity, const std::vector<std::string>&
       printable, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
   Peer peer{fmt::format("{} ({})", printable, identity.description)};
 
+  peer.is_reexporter = is_reexporter(program, arguments);
   const bool is_listed = std::ranges::any_of(direct_clients, [&](const std::string& pattern) {
     return fnmatch(pattern.c_str(), program.c_str(), 0) == 0;
   });

@@ -19,6 +19,8 @@ struct Peer {
   std::optional<ProcessId> job_parent;
   // The process is the destination of a migration.
   bool is_incoming = false;
+  // The program serves the export to guests of its own, which outlast its disconnect command.
+  bool is_reexporter = false;
 };
 
 // Rule B1: a process is identified if its program matches one of the wildcard patterns.

@@ -42,6 +42,17 @@ TEST_F(PeerTest, GuestsOfARelayAreNotOneClient) {
   EXPECT_EQ(try_open(), "read-only");
 }
 
+TEST_F(PeerTest, DisconnectCommandOfAReexporterEndsNoAttachment) {
+  for (const bool serves_kernel : {true, false}) {
+    select_peer(1, {"qemu-nbd", serves_kernel ? "--connect=/dev/nbd0" : "--persistent"});
+    ASSERT_EQ(try_open(), "writable");
+    EXPECT_EQ(write_text(clients.back(), "a"), nbd::kSuccess);
+    disconnect_client(clients.back());
+    EXPECT_EQ(get_table().attachments_size(), serves_kernel ? 0 : 1);
+  }
+  EXPECT_EQ(try_open_as(2), "read-only");
+}
+
 TEST_F(PeerTest, OnlyAJobOfFioCountsAsItsParent) {
   start_writer(1);
   select_peer(2, {"qemu-io"}, make_process_id(1));
