@@ -156,7 +156,7 @@ room for a fast clock. So the sum holds. A partition or a takeover on either sid
 stays in `SilentFlows`, and so in the held share. That must count its bytes in full: `kMaxOutdatedShare` caps them, which is meant for an operator's lowering only.
 
 **Policy.** A tenth of the budget is divided equally and is never lent. The rest goes by the most urgent priority with a demand, and then by
-backlog. A cell's demand is limited to what its server and rack budgets allow. Without any demand, shares return to equal parts, so a zone outage starts with the right ones.
+backlog. A cell's demand is limited to what its server and rack budgets allow. Without any demand, shares return to parts in proportion to the cells' servers, so a zone outage starts with the right ones.
 One busy cell gets over 90%, after about 16 s (computed). A cell that is down keeps its loan, and the others then have at least their part of the tenth.
 `status` reports that. Taking the loan back would need proof that its servers have stopped.
 
@@ -174,7 +174,7 @@ A clone reads its parent until it has a copy, so a parent in another cell would 
 | **The target cell imports the snapshot as a reader** | Chosen |
 
 An *imported template* is an ordinary volume without a user's name, keyed by the snapshot's random identifier. Its primary reads the source through
-`SnapshotClient` and writes ordinary log entries, as a rollback does. It skips unwritten ranges, and starts again after a failover. At the end it looks the snapshot
+`SnapshotClient` and writes ordinary log entries, as a rollback does. It skips unwritten ranges, writes in order, and after a failover continues from the last offset that it has logged. At the end it looks the snapshot
 up again, requires the same identifier, and takes a snapshot. Clones of that are today's clones.
 
 **Invariant:** a finished import has the content of the snapshot with its identifier, and no cell records anything about another cell's volume that a guest needs.
@@ -185,7 +185,8 @@ lookup fails, and the import is deleted.
 - `volume clone` resolves the snapshot in its cell, and places the clone among that cell and those with a finished import. From a snapshot's 16th clone, the command also orders an import
   in the cell that placement would have preferred, and does not wait for it. It waits only with `--cell`, or if no such cell has space. The count is in the leader's memory.
 - A cell asks the source's cell every 10 minutes, and deletes an import without clones once the snapshot is gone. A wrong answer costs only another import. Until then, the deleted data still exists there.
-- An import is a client's traffic, and not re-copy: one at a time per cell, under a volume limit of 100 MiB/s. The documents must say so, because today the budgets cover all of a clone's copying.
+- A cell runs one import at a time. Its leader leases the rate at the priority of a clone's copy, from the members' server and rack budgets and the cell's share, so the zone's sum still holds.
+  The source's server and rack belong to another leader, and see a snapshot's reader within that volume's limits, as with a clone's reads today.
 
 A snapshot of several volumes needs no agreement between cells either. The command holds the writes at every primary, takes the snapshots, and releases the holds. It
 succeeds only if no hold had expired, and otherwise deletes them. That belongs to the design of such snapshots, which must not put the hold in a controller.
@@ -273,7 +274,7 @@ No key can be revoked while the root is down.
 
 ## Steps
 
-Step 1 is small and lands first. Steps 0 and 8 do not need it. Steps 2 to 7 and 9 then proceed side by side: those in the controller test against a scripted link, as
+Step 1 is small and lands first. Steps 0 and 8 start beside it, and step 2 awaits the measurement of step 8, which may reverse the choice of an etcd per cell. Steps 2 to 7 and 9 then proceed side by side: those in the controller test against a scripted link, as
 `src/control/testing` does for servers. Each has a seeded bug for every rule that it adds.
 
 | step | files | tests |
@@ -287,7 +288,7 @@ Step 1 is small and lands first. Steps 0 and 8 do not need it. Steps 2 to 7 and 
 | **6a. Client** and gateway | `client/cell_routes` (a `RouteSource` over one `RouteDirectory` per cell), `client/{shared_routes,route_cache}.cpp`, `routing/route_service.cpp`, `frontend/exports/` | Tokens and marked names reconnect without the root. No connection to an unused cell. A name that moves to another cell refuses its old guest. A stalled cell does not take the gateway's buffers |
 | **6b. Commands** | `admin/`, the commands in `cli/`, `daemon/dashboard/`, the alerts | `status` and lists merge the cells, and show a stopped one as unknown within their timeout. `ok-to-stop` asks each cell. Back up all, and restore one |
 | **7. Imports** | `replication/lineage/snapshot_import`, `control/lineage/import_service`, `volume clone` | Equal content through failovers on both sides. The source is deleted, re-created or restored meanwhile. Clones serve with the source's cell stopped |
-| **8. A quiet log** | `etcd/client/leader_watchdog.cpp`, `control/log/` | No election in ten minutes of a heal. Idle cost and takeover time of 1, 4 and 8 cells on three hosts, with a shared disk too |
+| **8. A quiet log** | `etcd/client/leader_watchdog.cpp`, `control/log/` | No election in ten minutes of a heal. A counter in place of the walk in `LogVerifier::check_log`. Idle cost and takeover time of 1, 4 and 8 cells on three hosts, with a shared disk too |
 | **9. Simulators** and drills | `testing/simulator/{simulated_cluster,schedule/}`, `testing/checkers/{name,budget}_checker`, `testing/fleet/`, `python/buddy_drill/`, `benchmarks/reference_run/` | Schedules with one to three cells. Faults in one cell stall no guest of another. 2,000 and 10,000 servers, with the cells of one control host sharing its cores |
 
 Last, measure the goal with every leader in the cut zone: on one machine, in the fleet simulator, and on separate machines. If cells of 250 miss it, look first at etcd's election, which took
@@ -295,7 +296,7 @@ Last, measure the goal with every leader in the cut zone: on one machine, in the
 
 ## Review
 
-A second reader checked the arguments for names, shares and restores by hand, and found no flaw in them. Step 0 must still confirm that. These points change the design:
+A second reader checked the arguments for names, shares and restores by hand, and found no flaw in them. Step 0 must still confirm that. These points changed the design, and the text above includes them. Its first version exempted imports from the budget, restarted them after a failover, and made idle shares equal.
 
 1. **An import must not escape the budget.** It crosses the same zone links as re-copy, and 40 cells at 100 MiB/s would add 3.9 GiB/s (computed) to a heal. Its reads take their rate from the
    target cell's share, at the priority of a clone's copy.
