@@ -35,9 +35,10 @@ class Load {
     RETURN_IF_ERROR(wait_for_outcome());
 
     const ServerOptions& server = deployment_.get_servers().front().get_loop_options().front();
-    client_ = create_client(host_, {.controller_addresses = server.controller_addresses,
-                                    .credential = derive_client_credential(server.credential),
-                                    .io_timeout = kIoTimeout});
+    client_ =
+        create_client(host_, {.controller_addresses = server.controller_addresses,
+                              .credential = derive_client_credential(Deployment::get_credential()),
+                              .io_timeout = kIoTimeout});
     std::vector<VolumeRate> rates = assign_volume_rates(options.traffic, count);
     // In a cluster this small, one burst exceeds the whole load, and would hide the heal.
     for (VolumeRate& rate : rates) rate.is_bursty = false;
