@@ -83,7 +83,9 @@ std::vector<FormerClient> decode_clients(ByteSpan& bytes, const FormerAttachment
        consume_struct(bytes, record) && record.state != RecordState::kSeparator;) {
     const Entry::Kind kind = get_kind(record);
     const Standing standing = get_standing(record, former);
-    if (standing == Standing::kReadOnly && kind != Entry::PROCESS) continue;
+    // Without an owner_limit the export was read-only, so its process has nothing to write.
+    if (standing == Standing::kReadOnly && (kind != Entry::PROCESS || record.owner_limit == 0))
+      continue;
     FormerClient& client =
         kind == Entry::PROCESS
             ? by_identity[{kind, record.boot_hash, record.pid_namespace, record.pid,

@@ -17,10 +17,11 @@ constexpr uint64_t kGeneration = 9;
 constexpr uint64_t kProcessKey = uint64_t{1} << 62;
 constexpr uint64_t kAnonymousKey = uint64_t{3} << 62;
 
-// The first four words of a record, and its has_written.
+// The first four words of a record, and two of its flags.
 struct Session {
   std::array<uint64_t, 4> claim;
   uint64_t has_written = 0;
+  uint64_t is_read_only = 0;
 };
 constexpr Session kHolder{{kOwner, 4001, 3, 10}, 1};
 constexpr Session kEarlierWriter{{4000, 3001, 1, 5}, 1};
@@ -33,9 +34,10 @@ class FormerAttachmentTest : public testing::Test, public TableFixture {
  protected:
   void add_record(const Session& session, uint64_t key, uint64_t pid = 0) {
     const auto& claim = session.claim;
-    const std::array<uint64_t, 11> words = {claim[0], claim[1], claim[2],
-                                            claim[3], key,      1 | session.has_written << 16,
-                                            0,        0,        pid << 32};
+    const std::array<uint64_t, 11> words = {
+        claim[0], claim[1], claim[2],
+        claim[3], key,      1 | session.has_written << 16 | session.is_read_only << 32,
+        0,        0,        pid << 32};
     former_.client_records.append(reinterpret_cast<const char*>(words.data()), sizeof(words));
   }
   void add_process(const Session& session, uint32_t pid) {
@@ -113,6 +115,19 @@ TEST_F(FormerAttachmentTest, AnonymousHolderResumesOnce) {
   convert();
   EXPECT_EQ(write(open_process(0)), kAllowed);
   EXPECT_FALSE(open_process(0));
+}
+
+TEST_F(FormerAttachmentTest, ProcessWithAReadOnlyExportDoesNotStopAnAnonymousHolder) {
+  add_record(kHolder, kAnonymousKey);
+  add_process({.claim = {6002, 0, UINT64_MAX, UINT64_MAX}, .is_read_only = 1}, 1);
+  convert();
+  EXPECT_EQ(write(open_process(0)), kAllowed);
+}
+
+TEST_F(FormerAttachmentTest, ProcessWithAVoidClaimStaysAReader) {
+  add_process({.claim = kEarlierReader.claim, .is_read_only = 1}, 1);
+  convert();
+  EXPECT_EQ(write(open_process(1)), kReadOnly);
 }
 
 TEST_F(FormerAttachmentTest, StaleAnonymousClientSetsTheLock) {

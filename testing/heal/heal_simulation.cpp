@@ -42,7 +42,11 @@ class Load {
     std::vector<VolumeRate> rates = assign_volume_rates(options.traffic, count);
     // In a cluster this small, one burst exceeds the whole load, and would hide the heal.
     for (VolumeRate& rate : rates) rate.is_bursty = false;
-    worker_.emplace(context_, *client_, options, options.volume_names, std::move(rates));
+    const auto attach_volume = [this](const std::string& name,
+                                      BenchWorker::AttachCallback callback) {
+      client_->attach_volume(name, options.is_forced, std::move(callback));
+    };
+    worker_.emplace(context_, attach_volume, options, options.volume_names, std::move(rates));
     worker_->prepare_volumes([this](Result<> outcome) { outcome_ = std::move(outcome); });
     return wait_for_outcome();
   }
