@@ -247,7 +247,7 @@ TEST(AttachmentScaleTest, ZoneLossAddsNoAttachEntryRequestOrStall) {
   world.run_for(5s);
   proto::AdminRequest creation;
   for (size_t index = 0; index < count; ++index) {
-    creation.MergeFrom(make_create_request(fmt::format("disk{}", index), kGiB));
+    creation.MergeFrom(make_create_request(fmt::format("disk{}", index), 64 * kMiB));
     if (creation.create_volumes().volumes_size() < 1000 && index + 1 < count) continue;
     cluster.get_administrator().submit_request(std::exchange(creation, {}));
     ASSERT_TRUE(world.run_until([&] { return cluster.get_administrator().is_idle(); }, 60s));

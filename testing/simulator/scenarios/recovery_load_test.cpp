@@ -46,12 +46,16 @@ TEST_F(RecoveryLoadTest, IdleServersWithNoisyDisksCopyFarAboveTheFloor) {
   EXPECT_TRUE(wait_until_synchronized(5s));
 }
 
+// A shared network gives the rebuild 2% more than the reader, and one run's noise is about as
+// large.
 TEST_F(RecoveryLoadTest, RebuildGetsOneBusyVolumesShareOfTheBottleneck) {
   constexpr uint64_t kCapacity = 10 * kMiB;
   constexpr uint64_t kReadBytes = 128 * kKiB;
-  for (const bool is_disk_limited : {false, true}) {
-    SCOPED_TRACE(is_disk_limited ? "disks" : "network");
-    start_cluster({.server_count = 3, .io_timeout = 1min});
+  std::map<bool, int64_t> excess_fill_bytes;  // By is_disk_limited.
+  for (const auto& [is_disk_limited, seed] :
+       {std::pair{false, 1U}, {false, 2U}, {false, 3U}, {false, 4U}, {true, 1U}}) {
+    SCOPED_TRACE(fmt::format("is_disk_limited={} seed={}", is_disk_limited, seed));
+    start_cluster({.server_count = 3, .seed = seed, .io_timeout = 1min});
     cluster->set_sample_probabilities(0, 0);
     for (uint64_t index = 1; index < 64; ++index) {
       ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
@@ -86,12 +90,15 @@ TEST_F(RecoveryLoadTest, RebuildGetsOneBusyVolumesShareOfTheBottleneck) {
     const uint64_t initial_fill_bytes = cluster->get_fill_bytes();
     const Epoch epoch = get_epoch();
     cluster->run_for(6s);
-    EXPECT_GE(cluster->get_fill_bytes() - initial_fill_bytes, read_bytes);
+    excess_fill_bytes[is_disk_limited] +=
+        static_cast<int64_t>(cluster->get_fill_bytes() - initial_fill_bytes - read_bytes);
     EXPECT_GT(read_bytes, 6 * kCapacity / 4);
     EXPECT_EQ(get_epoch(), epoch);
     is_reading = false;
     EXPECT_TRUE(cluster->run_until([&] { return reader_count == 0; }));
   }
+  EXPECT_GE(excess_fill_bytes[false], 0);
+  EXPECT_GE(excess_fill_bytes[true], 0);
 }
 
 TEST_F(RecoveryLoadTest, ReplayIsNotDelayedByEarlierReconfigurations) {
