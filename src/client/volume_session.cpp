@@ -387,6 +387,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .operation = part.operation,
                        .flags = request.flags};
   if (request.change) header.length_bytes += (part.send_time - request.submit_time) / 1ms;
+  if (part.operation == Operation::kReserve) header.length_bytes = table_version_;
   if (!request.has_range() && client_wait_.has_expired()) header.flags |= kWaitExpiredFlag;
   // Refused data would congest the links that the failover needs. No primary has epoch 0, so a
   // probe is answered with kNotPrimary or kWrongEpoch.

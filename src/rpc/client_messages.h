@@ -72,6 +72,7 @@ enum class Operation : uint32_t {
   // kClientUnreachable if one has answered no probe for kClientPresenceTimeout.
   kRequestReconnect,
   // Reserves the volume for a deletion or a rollback. The reply's payload is a ReservationReport.
+  // length_bytes is the table's expected version, so a delayed request stalls no later client.
   kReserve,
 };
 
@@ -132,7 +133,7 @@ enum class ReplyStatus : uint64_t {
   kUnavailable = 3,
   // The request's connection_number is outdated.
   kSuperseded = 4,
-  // kChangeAttachments: retry at once with the version of the table in the reply's payload.
+  // Retry at once with the table's version from the payload, a proto::AttachmentResult.
   kVersionMismatch = 5,
   // The result depends on whether another client is alive, which its probe has not shown yet.
   kWaitingForClient = 6,

@@ -150,6 +150,11 @@ Answer AccessGate::reserve_volume(const PendingRequest& request, uint64_t number
   }
   // A repetition does not extend it. Of several requesters, the controller admits one.
   if (!reservation_.is_in_force()) {
+    if (request.header.length_bytes != attachments_.get_table().version()) {
+      proto::AttachmentResult result;
+      result.mutable_table()->set_version(attachments_.get_table().version());
+      return {ReplyStatus::kVersionMismatch, encode_text(result.SerializeAsString())};
+    }
     if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
     reservation_.begin_reservation(number);
   }

@@ -86,6 +86,28 @@ TEST_F(AttachmentTest, ForcedRollbackFencesAConnectedWriterAndAnUnattachedReader
   EXPECT_EQ(read_block(user->volume->create_view({.rollback_count = 1})), 'a');
 }
 
+TEST_F(AttachmentTest, DelayedForcedReservationStallsNoLaterClient) {
+  const User& administrator = add_user();
+  cluster->run_for(1s);
+  get_network().get_link(administrator.host, old_primary->get_host()).conditions = {
+      .minimum_delay = 50ms, .maximum_delay = 50ms};
+  size_t request_count = 0;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    const auto request = frame.decode_header<ClientRequest>();
+    request_count += request && request->operation == Operation::kReserve ? 1 : 0;
+  });
+  administrator.client->reserve_volume(name, /*is_forced=*/true, [](const auto&) {});
+  // The first request only learns the table's version.
+  ASSERT_TRUE(cluster->run_until([&] { return request_count == 2; }));
+  cluster->run_for(1ms);
+  administrator.host.pause();
+  writer = open_token(*user, token).value();
+  cluster->run_for(100ms);
+  const Duration start_time = cluster->get_world().get_time();
+  EXPECT_TRUE(write_block(writer, 'b'));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 100ms);
+}
+
 TEST_F(AttachmentTest, DuplicatedRequestsReviveNoDetachedAttachment) {
   std::vector<std::pair<ClientRequest, Buffer>> requests;
   bool is_recording = true;
