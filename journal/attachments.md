@@ -78,3 +78,6 @@ These lay outside the model, in what I had taken for plumbing.
 | `attach --name vm1 --replace TYPO` printed the old URI | The check for a repetition compared two null pointers | Both names must exist, or have ended lately |
 | A guest with paths to two gateways wrote to a re-created volume | Markers are local to a gateway | None: it is now a stated assumption. 0.3.0 caught this with the deleted volumes' clients in the control log, which a restore lost and which refused new clients until an operator cleared it |
 | A relayed writer hung after the upgrade if a direct reader had been open | The reader became an attachment, which forbids a resume | A process whose export was read-only is not converted |
+| The first fix for tags admitted a relayed second client | I had exempted unidentified peers, since one may be the tag's own process | Only a process that this release identifies gets the marker, which then refuses all others |
+| `qemu-img info` on an endpoint fenced the program that used it | A3's one connection was enforced only inside a gateway | The primary applies it between the library and other clients |
+| A gateway without self-attach repeated a release for ever | Its key had lost the right to the volume with the attachment | That refusal ends the repetition |

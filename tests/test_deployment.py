@@ -125,7 +125,7 @@ def test_debian_package_runs_a_generated_deployment(scratch_directory):
                    "every server registers")
         volume = json.loads(run_installed("volume", "create", "disk", "--size=1M", "--json").stdout)
         handle = nbd.NBD()
-        handle.connect_uri(f"nbd+unix:///disk?socket={scratch_directory}/nbd.sock")
+        handle.connect_uri(run_installed("volume", "attach", "disk", "--name", "vm").stdout.strip())
         handle.pwrite(SECTOR, 0)
         daemons[volume["primary"]].kill()
         assert handle.pread(512, 0) == SECTOR

@@ -185,7 +185,7 @@ def test_rotation_waits_for_a_host_without_its_new_file(cluster, scratch_directo
     assert cluster.read_volume("disk", 512) == bytes(512)
 
 
-def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_directory):
+def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_directory, capfd):
     data = os.urandom(4096)
     for name in ("own", "foreign"):
         cluster.create_volume(name)
@@ -223,7 +223,10 @@ def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_dire
             handle.pwrite(data, 4096)
             cluster.kill(cluster.get_volume("own")["primary"])
             assert handle.pread(len(data), 4096) == data
-        cluster.run("volume", "detach", "own", "vm")
+            cluster.run("volume", "detach", "own", "vm")
         with pytest.raises(nbd.Error):
             read_export("own@first")
+    # The release that followed the detach was denied, which is final.
+    gateway_log = capfd.readouterr().err
+    assert "export_opened" in gateway_log and "attachment_change_repeated" not in gateway_log
     assert "admin_change key=nova " in read_logs(cluster, "server")

@@ -22,7 +22,6 @@ class Deployment:
         self.network = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
         self.topology = directory / "topology.toml"
         self.output = directory / "output"
-        self.uri = f"nbd+unix:///disk?socket={directory}/nbd.sock"
         self.topology.write_text(
             f'[defaults]\ndata_directory = "{data_directory}"\ndashboard_host = "{{host}}"\n'
             f'[[gateway]]\nhost = "{self.network}.1"\nlisten = ["unix:{directory}/nbd.sock"]\n'
@@ -32,8 +31,9 @@ class Deployment:
     def run(self, *arguments, check=True):
         return run_buddy(*arguments, config=self.output / "cluster.toml", check=check)
 
-    def run_init(self):
-        return self.run("init", self.topology, "--output", self.output, "--json", check=False)
+    def run_init(self, *options):
+        return self.run("init", self.topology, "--output", self.output, "--json", *options,
+                        check=False)
 
     @contextlib.contextmanager
     def start_processes(self, processes):
@@ -58,7 +58,8 @@ def test_adding_a_server_keeps_the_stores(scratch_directory, is_relative):
         return  # Refusing the relative path is also correct.
     with deployment.start_processes(json.loads(result.stdout)):
         deployment.run("volume", "create", "disk", "--size", "1M")
-        with connect_uri(deployment.uri) as handle:
+        uri = deployment.run("volume", "attach", "disk", "--name", "vm").stdout.strip()
+        with connect_uri(uri) as handle:
             handle.pwrite(os.urandom(MIB), 0)
         stores = set(scratch_directory.rglob("loop-0.store"))
         assert len(stores) == 2
@@ -74,7 +75,7 @@ def test_repeated_init_keeps_the_markers(scratch_directory):
     address = f"{deployment.network}.1:10809"
     deployment.topology.write_text(
         deployment.topology.read_text().replace(f"unix:{scratch_directory}/nbd.sock", address))
-    with deployment.start_processes(json.loads(deployment.run_init().stdout)):
+    with deployment.start_processes(json.loads(deployment.run_init("--self-attach").stdout)):
         deployment.run("volume", "create", "disk", "--size", "1M")
         with connect_uri(f"nbd://{address}/disk") as handle:
             handle.pwrite(os.urandom(MIB), 0)

@@ -16,7 +16,7 @@ namespace buddy {
 
 enum class Liveness { kAlive, kUnknown, kAbsent };
 
-// Is called only for the client of a LIBRARY attachment. No safety depends on the answer.
+// Is called only for a client that uses the library. No safety depends on the answer.
 using LivenessProbe = std::function<Liveness(ClientId)>;
 
 struct ChangeContext {

@@ -345,6 +345,23 @@ TEST_F(LibraryAttachmentTest, YieldsOnlyOnceItsClientIsAbsent) {
   EXPECT_EQ(read(first), kFenced);
 }
 
+TEST_F(LibraryAttachmentTest, TokenHasOneClientAmongGatewaysAndPrograms) {
+  const std::string token = create_token("name: 'vm'");
+  Change open;
+  open.mutable_open_token()->set_token(token);
+  open.mutable_open_token()->mutable_peer()->set_is_library(true);
+  const Outcome program = apply(open, ClientId{1});
+  EXPECT_THAT(get_refusal(apply(open, ClientId{2})), HasSubstr("--replace vm"));
+  EXPECT_FALSE(open_token(token, make_peer(1)));
+  EXPECT_EQ(write(program), kAllowed);
+  liveness[ClientId{1}] = Liveness::kAbsent;
+  const Outcome guest = open_token(token, make_peer(kUnidentified));
+  EXPECT_EQ(write(program), kFenced);
+  EXPECT_FALSE(apply(open, ClientId{2}));
+  ASSERT_TRUE(release(guest->attachment().generation()));
+  EXPECT_EQ(write(apply(open, ClientId{2})), kAllowed);
+}
+
 TEST_F(LibraryAttachmentTest, ReaderTakesNothingFromAClientThatIsCutOff) {
   const Outcome library = open_library(ClientId{1});
   liveness[ClientId{1}] = Liveness::kAbsent;

@@ -55,6 +55,7 @@ class ChangeRules {
             "volume attach {0} --name NAME --gateway {2}`, and --migrate-from or --replace",
             describe_attachment(*entry), peer.gateway());
       }
+      RETURN_IF_ERROR(check_library_conflict(*entry, peer));
       const auto is_token_process = [&](const proto::ProcessIdentity& process) {
         return is_same_process(process, entry->process());
       };
@@ -250,6 +251,23 @@ class ChangeRules {
   }
 
  private:
+  // A3 between the library and another client of its token, whose connections no gateway compares.
+  Result<> check_library_conflict(const Entry& token, const Peer& peer) const {
+    if (token.generation() == 0 || token.client() == to_integer(context_.client)) return {};
+    // A gateway's client may reconnect at any time, unless it has sent a disconnect command.
+    Liveness liveness = peer.is_library() ? Liveness::kAlive : Liveness::kAbsent;
+    if (token.is_used_by_library()) liveness = context_.probe_client(ClientId{token.client()});
+    if (liveness == Liveness::kAbsent) return {};
+    if (liveness == Liveness::kUnknown) {
+      return make_error(ErrorCode::kUnavailable, "the client of {} may have ended",
+                        describe_attachment(token));
+    }
+    return refuse(
+        "is in use as {1}; if that client has stopped, run `buddy volume attach {0} --name NAME "
+        "--replace {2}`",
+        describe_attachment(token), token.name());
+  }
+
   // An unidentified peer may be any earlier client of the bare name.
   Outcome open_as_unidentified(const Peer& peer) {
     std::vector<Entry*> earlier = select_entries(table_, is_bare);
@@ -323,6 +341,7 @@ class ChangeRules {
     }
     entry.set_client(to_integer(context_.client));
     entry.set_was_resumed(is_resume);
+    entry.set_is_used_by_library(peer.is_library());
     entry.set_description(make_printable(peer.description()));
     if (!peer.gateway().empty()) entry.set_gateway(peer.gateway());
     entry.clear_process();
@@ -337,6 +356,7 @@ class ChangeRules {
     entry.clear_process();
     entry.clear_client();
     entry.clear_was_resumed();
+    entry.clear_is_used_by_library();
     entry.clear_description();
   }
 

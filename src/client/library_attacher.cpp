@@ -83,6 +83,7 @@ void LibraryAttacher::attach_volume(const std::string& name, bool is_forced, Cal
     proto::AttachmentChange change;
     if (endpoint) {
       change.mutable_open_token()->set_token(endpoint->token);
+      change.mutable_open_token()->mutable_peer()->set_is_library(true);
       change.mutable_open_token()->mutable_peer()->set_description(context_.options.description);
     } else {
       change.mutable_open_library()->set_description(context_.options.description);

@@ -110,7 +110,12 @@ Result<> convert_session_files(const GatewayOptions& options) {
     locks.push_back(std::move(*lock));
     const auto sessions = read_sessions(file);
     RETURN_IF_ERROR(sessions);
-    for (const FormerSession& session : *sessions) {
+    for (FormerSession session : *sessions) {
+      // Its own marker would refuse a process that this release does not identify.
+      if (session.tag_process &&
+          !(file.is_of_unix_socket && is_identified(*session.tag_process, options))) {
+        session.tag_process.reset();
+      }
       if (const auto marker = session.make_marker()) {
         markers_by_loop[GatewayLoops::get_loop_index(session.path)].push_back(*marker);
       }

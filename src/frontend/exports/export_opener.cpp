@@ -153,9 +153,8 @@ class ExportOpener::Opening {
 
   Result<> check_markers() const {
     if (!name_.may_have_markers()) return {};
-    // An unidentified peer may be that process, which the earlier release could identify.
-    if (name_.kind == Kind::kFormerTag && peer_.process) {
-      RETURN_IF_ERROR(context_.markers.check_tag_user(name_.get_marker_name(), *peer_.process));
+    if (name_.kind == Kind::kFormerTag) {
+      RETURN_IF_ERROR(context_.markers.check_tag_user(name_.get_marker_name(), peer_.process));
     }
     return context_.markers.check_peer(name_.get_marker_name(), peer_.process, identity_);
   }

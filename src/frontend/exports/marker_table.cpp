@@ -139,7 +139,8 @@ void MarkerTable::apply_unlocks(const std::string& name, const ExportIdentity& i
   }
 }
 
-Result<> MarkerTable::check_tag_user(const std::string& name, const ProcessId& process) const {
+Result<> MarkerTable::check_tag_user(const std::string& name,
+                                     const std::optional<ProcessId>& process) const {
   for (const auto& marker : list_markers(name)) {
     const MarkerRecord& record = marker->record;
     if (record.is_revoked || !record.process || record.process == process ||

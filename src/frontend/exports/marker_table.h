@@ -54,7 +54,7 @@ class MarkerTable {
   void apply_unlocks(const std::string& name, const ExportIdentity& identity,
                      const UnlockState& current, uint64_t rollback_count_at_unlock);
   // Rule B9 for a former tag, whose process only this gateway's session file has recorded.
-  Result<> check_tag_user(const std::string& name, const ProcessId& process) const;
+  Result<> check_tag_user(const std::string& name, const std::optional<ProcessId>& process) const;
   // The volume that the process has opened under the name, or 0.
   VolumeId find_volume(const std::string& name, const ProcessId& process) const;
   // Whether the process has provably exited. Only its marker proves that for an earlier boot.

@@ -27,7 +27,9 @@ class RetriedChange {
 
   void start_attempt() {
     attempt_(lifetime_.guard([this](const Result<proto::AttachmentResult>& result) {
-      if (result || result.error().code == ErrorCode::kNotFound) {
+      // A key without self-attach loses its right to a volume with its last attachment there.
+      if (result || result.error().code == ErrorCode::kNotFound ||
+          result.error().code == ErrorCode::kUnauthenticated) {
         return std::exchange(on_finished_, nullptr)();
       }
       log_event(LogLevel::kWarning, "attachment_change_repeated", "error={:?}",

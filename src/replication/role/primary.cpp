@@ -192,8 +192,10 @@ Answer Primary::decide_control_request(const PendingRequest& request) {
       return {notifier_.request_reconnect(request, attachments_.get_table())};
     default:
       // An empty log tells later primaries that the volume has had no reader.
-      if (log_.get_copy().get_last_sequence() == 0)
+      if (log_.get_copy().get_last_sequence() == 0) {
+        if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
         attachments_.append_table(attachments_.get_table());
+      }
       notifier_.record_reader(request.client, (request.header.flags & kReaderFlag) != 0);
       return {};
   }
