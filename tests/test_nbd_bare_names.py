@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import select
 import signal
 import socket
 import subprocess
@@ -19,7 +20,9 @@ from gateways import (
     Gateway,
 )
 from harness import KIB, MIB, SECTOR, connect_uri
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import (
+    REFUSAL_SECONDS,
     QemuIo,
     get_refusal,
     run_tool,
@@ -322,6 +325,20 @@ def test_guest_is_stale_once_another_has_resumed_its_unidentified_attachment(clu
         assert try_write(proxy.get_uri("disk"), 0x22)
         assert not first.write(0xaa)
     assert cluster.read_byte("disk") == 0x22
+
+
+@known_bug("QEMU ignores reconnect-delay while each reconnect gets a read-only export",
+           is_intermittent=True)
+def test_unidentified_guest_that_has_lost_its_volume_gets_an_error(gateway):
+    """A handshake that outlasts reconnect-delay, as on an overloaded machine, hides the bug."""
+    with start_proxy(gateway) as proxy, start_qemu(proxy) as guest:
+        gateway.attach_volume()
+        gateway.restart()
+        guest.send("write -P 0xaa 0 4k")
+        has_output = bool(select.select([guest.process.stdout], [], [], 3 * REFUSAL_SECONDS)[0])
+        with check_known_bug():
+            assert has_output
+        assert "write failed" in guest.read_output()
 
 
 @pytest.mark.parametrize("is_graceful", [False, True])

@@ -1,6 +1,7 @@
 """The clients and the settings of release 0.3.0 after the upgrade to attachments."""
 
 import os
+import subprocess
 
 import pytest
 
@@ -17,6 +18,7 @@ from former_clients import (
 )
 from gateways import GATEWAY_EXECUTABLE, Gateway
 from harness import BUDDY, REPOSITORY, run_buddy
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import get_refusal, start_qemu, try_write
 from proxies import start_proxy
 from test_format_fixture import start_archived_cluster
@@ -55,6 +57,19 @@ def test_stored_sessions_become_attachments_and_markers(create_cluster):
         for name in ("direct", "fenced-direct", UNWRITTEN_NAME):
             cluster.wait_for_roles(name)
             assert try_write(gateway.get_uri(name), 0x33)
+
+
+@known_bug("a converted tag belongs to the first gateway that opens it")
+def test_tagged_guest_continues_after_an_inspection_at_another_gateway(create_cluster):
+    cluster, _ = start_archived_cluster(
+        create_cluster, REPOSITORY / "tests/fixtures/upgrade/clients.tar.xz")
+    export_name = get_export_name("tagged")
+    with Gateway(cluster, name="host-a") as gateway, start_proxy(gateway) as proxy:
+        # A refusal of the inspection would also be correct.
+        subprocess.run(["qemu-img", "info", "-f", "raw", cluster.get_uri(export_name)], timeout=60)
+        has_written = try_write(proxy.get_uri(export_name), 0x12)
+    with check_known_bug():
+        assert has_written
 
 
 @pytest.mark.skipif(not FORMER_EXECUTABLE, reason="set BUDDY_FORMER_EXECUTABLE to release 0.3.0")
