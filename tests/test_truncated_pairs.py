@@ -1,11 +1,13 @@
 """If both members lack their last write, only its writer or a forced vouch gives it up."""
 
 import signal
+import time
 
 from harness import wait_until
+from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, get_store
 from test_store_damage import (NEW_BLOCK, OLD_BLOCK, is_sealed, is_truncation_reported,
-                               zero_log_from_batch, zero_log_from_block)
+                               list_quarantined_stores, zero_log_from_batch, zero_log_from_block)
 from timed_export import TimedExport
 
 
@@ -67,3 +69,29 @@ def test_pair_continues_without_a_write_that_its_gateway_still_awaits(create_clu
     assert export.read_data(0, 2 * BLOCK_BYTES) == OLD_BLOCK + NEW_BLOCK
     logs = [path.read_text() for path in cluster.directory.glob("logs/controller-*.log")]
     assert any("truncation_harmless" in log for log in logs)
+
+
+@known_bug("a store that lacks a position of its heartbeats is quarantined with all its copies")
+def test_other_volume_outlasts_a_reported_write_that_both_members_lack(create_cluster):
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    members = list(cluster.get_processes("server"))
+    stores = [get_store(cluster, member) for member in members]
+    for name in ("other", "disk"):
+        cluster.create_volume(name)
+    cluster.write_volume("other", OLD_BLOCK)
+    assert TimedExport(cluster, "disk").write_data(0, NEW_BLOCK) == "ok"
+    time.sleep(1)  # Several heartbeats report the write's position.
+    cluster.kill(*members)
+    for store in stores:
+        zero_log_from_block(store, NEW_BLOCK)
+
+    def vouch_and_check():
+        cluster.run("vouch", "--force")
+        return all(map(list_quarantined_stores, stores)) or cluster.run(
+            "status", "--wait", "2s", "--volumes-only", check=False).returncode == 0
+
+    cluster.start(*members)
+    wait_until(vouch_and_check, "the volumes serve, or both stores are quarantined")
+    with check_known_bug():
+        assert not all(map(list_quarantined_stores, stores))
+    assert cluster.read_volume("other", BLOCK_BYTES) == OLD_BLOCK

@@ -10,6 +10,7 @@ import time
 
 from format_fixture import SERVER_COUNT
 from harness import BUDDY, REPOSITORY, Cluster, wait_until
+from known_bugs import check_known_bug, known_bug
 from verified_load import VerifiedLoad, create_volumes
 
 NEXT_BUDDY = BUDDY.with_name("buddy-next")
@@ -156,3 +157,17 @@ def test_script_restarts_every_process_when_it_is_ok_to_stop(create_cluster, scr
         assert process["pid"] not in (None, before[name]["pid"])
     assert cluster.read_volume("disk", len(data)) == data
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+
+
+@known_bug("ok-to-stop ignores the verification of the control log")
+def test_commands_continue_after_a_stop_that_was_ok(create_cluster):
+    cluster = create_cluster("--servers", 5)
+    names = ["controller-1", "server-1", "server-3", "server-4"]
+    cluster.run("status", "--wait", 60)
+    if cluster.run("server-admin", "ok-to-stop", *names, check=False).returncode == 0:
+        cluster.stop(*names)
+    wait_until(lambda: cluster.run("server-admin", "list", check=False).returncode == 0,
+               "a controller leads")
+    result = cluster.run("volume", "list", check=False)
+    with check_known_bug():
+        assert "unverified" not in result.stderr
