@@ -162,3 +162,44 @@ def test_repeated_restore_waits_for_the_store_of_an_added_server(create_cluster)
     result = cluster.run("control", "confirm", check=False)
     assert result.returncode != 0
     assert "server-3" in result.stderr
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_one_missed_store_without_later_writes_costs_no_data(create_cluster, is_replaced):
+    """The first restore has used an equal copy of it."""
+    cluster = create_cluster("--servers", 3, "--capacity", "256M")
+    cluster.run("settings", "set", "is_rebalance_enabled=false")
+    cluster.disable_latency_feedback()
+    create_written_volume(cluster, "vm")
+    cluster.wait_until_healthy()
+    first, second = get_members(cluster, "vm")
+    (spare,) = set(cluster.get_processes("server")) - {first, second}
+    cluster.stop(spare)
+    backup, missed_store = cluster.directory / "control.backup", cluster.directory / "missed"
+    cluster.run("control", "backup", backup)
+    destroy_control_plane(cluster)
+    cluster.kill(first)
+    run_tool("cp", "--sparse=always", get_store_path(cluster, first), missed_store)
+    restore_control_plane(cluster, backup)
+    cluster.start(first, spare)
+    confirm_restore(cluster)
+    cluster.write_volume("vm", AFTER_RESTORE)
+    if is_replaced:
+        cluster.kill(first)
+        cluster.write_volume("vm", AFTER_RESTORE, offset=8192)
+
+    destroy_control_plane(cluster)
+    cluster.kill(first)
+    missed_store.rename(get_store_path(cluster, first))
+    restore_control_plane(cluster, backup)
+    cluster.start(first)
+
+    def try_confirmation():
+        options = ["--lost", first] if list_quarantined_stores(cluster) else []
+        return cluster.run("control", "confirm", *options, check=False).returncode == 0
+
+    wait_until(try_confirmation, "the second restore has checked every store")
+    cluster.wait_until_healthy()
+    assert cluster.read_volume("vm", len(SECTOR)) == AFTER_RESTORE
+    cluster.kill(get_members(cluster, "vm")[0])
+    assert cluster.read_volume("vm", len(SECTOR)) == AFTER_RESTORE

@@ -140,21 +140,21 @@ FaultRepair detach_writer(const FaultTarget& target) {
   if (volume == nullptr || !volume->has_started()) return {};
   Observations& observations = target.cluster.get_observations();
   Client& client = target.cluster.get_control_client();
-  const auto on_detached =
-      [&observations, id = volume->id,
-       number = observations.histories[volume->id].begin_attach()](const auto& result) {
-        if (!result) return;
-        ++observations.counters["client.detach_command"];
-        observations.histories[id].finish_attach(number);
-      };
-  client.change_attachments(
-      volume->name, make_inspection(),
-      [&client, on_detached, name = volume->name](const auto& result) {
-        const proto::Attachment* writer =
-            result ? find_by_role(result->table(), proto::Attachment::WRITER) : nullptr;
-        if (writer != nullptr)
-          client.change_attachments(name, make_detach(writer->name()), on_detached);
-      });
+  const auto detach = [&observations, &client, id = volume->id,
+                       name = volume->name](const auto& result) {
+    const proto::Attachment* writer =
+        result ? find_by_role(result->table(), proto::Attachment::WRITER) : nullptr;
+    if (writer == nullptr) return;
+    client.change_attachments(
+        name, make_detach(writer->name()),
+        [&observations, id,
+         number = observations.histories[id].begin_attach()](const auto& detached) {
+          if (!detached) return;
+          ++observations.counters["client.detach_command"];
+          observations.histories[id].finish_attach(number);
+        });
+  };
+  client.change_attachments(volume->name, make_inspection(), detach);
   return {};
 }
 
