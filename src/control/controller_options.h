@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/identifiers.h"
 #include "common/units.h"
 #include "control/log/log_member.h"
 #include "rpc/admin.pb.h"
@@ -20,6 +21,11 @@ struct ControllerOptions {
   uint32_t index = 0;
   std::vector<std::string> controller_addresses;  // By index.
   std::string dashboard_address;                  // For `buddy status`. Optional.
+  CellId cell = kRootCell;
+  // The root admits the cells below this number, and awaits all of them after its restore.
+  uint32_t cell_count = 1;
+  // The controllers of the root cell. Empty in that cell.
+  std::vector<std::string> root_addresses;
   // Whether `buddy status` expects to hear from etcd members and gateways.
   bool are_processes_known = false;
   // For servers, clients and administrators.

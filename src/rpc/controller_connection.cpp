@@ -36,6 +36,8 @@ class LeaderFollower final : public ControllerConnection {
   bool has_session() const override { return session_ != nullptr; }
   uint64_t get_term() const override { return term_; }
   uint64_t get_log_index() const override { return log_index_; }
+  CellId get_cell() const override { return cell_; }
+  uint32_t get_cell_count() const override { return cell_count_; }
   MonotonicTime get_last_receive_time() const override {
     return has_session() ? session_->channel->get_last_receive_time() : MonotonicTime::min();
   }
@@ -176,6 +178,8 @@ class LeaderFollower final : public ControllerConnection {
       return false;
     }
     log_index_ = leadership.log_index();
+    cell_ = CellId{leadership.cell()};
+    cell_count_ = std::max(leadership.cell_count(), 1u);
     if (has_session() && leadership.term() == term_) return false;
     session_ = &link;
     term_ = leadership.term();
@@ -189,6 +193,8 @@ class LeaderFollower final : public ControllerConnection {
   Link* session_ = nullptr;
   uint64_t term_ = 0;
   uint64_t log_index_ = 0;
+  CellId cell_{};
+  uint32_t cell_count_ = 1;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/identifiers.h"
 #include "rpc/channel.h"
 #include "rpc/keys.pb.h"
 
@@ -38,6 +39,9 @@ class ControllerConnection {
   virtual uint64_t get_term() const = 0;
   // The last log index that the leader of get_term() has announced, or 0.
   virtual uint64_t get_log_index() const = 0;
+  // The cell of the leader of get_term(), and the number of cells that it knows.
+  virtual CellId get_cell() const = 0;
+  virtual uint32_t get_cell_count() const = 0;
   // Of the current session, or MonotonicTime::min() without one.
   virtual MonotonicTime get_last_receive_time() const = 0;
   // Why there is no session, for error messages.

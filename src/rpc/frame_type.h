@@ -53,6 +53,8 @@ enum class FrameType : uint16_t {
   // A RouteRequest of a client without a leader. A standby answers its `volumes`, once.
   kStandbyRouteRequest = 95,
   kTestReport = 100,
+  kCellReport = 200,
+  kCellAnswer = 201,
 };
 
 }  // namespace buddy
