@@ -116,12 +116,16 @@ def run_disk_fio(path: Path, pattern: str, block_size: str, depth: int, *options
 
 
 def parse_fio_output(output: str, pattern: str) -> Figures:
+    """The latencies of a job that reads and writes are those of its writes."""
     job = json.loads(output[output.index("{"):])["jobs"][0]
-    result = job[next(name for name in ("read", "write", "trim") if name in pattern)]
-    percentiles = result["lat_ns"]["percentile"]
-    return {"iops": result["iops"], "mib_s": result["bw_bytes"] / MIB,
+    results = [job[name] for name in ("write", "read", "trim") if job[name]["total_ios"]]
+    if not results:
+        raise BenchmarkError(f"fio finished no request with rw={pattern}")
+    percentiles = results[0]["lat_ns"]["percentile"]
+    return {"iops": sum(result["iops"] for result in results),
+            "mib_s": sum(result["bw_bytes"] for result in results) / MIB,
             "p50_ms": percentiles["50.000000"] / 1e6, "p99_ms": percentiles["99.000000"] / 1e6,
-            "count": result["total_ios"]}
+            "count": sum(result["total_ios"] for result in results)}
 
 
 def read_process_cpu_seconds(pid: int) -> float:
@@ -219,10 +223,11 @@ class Cluster:
         raise BenchmarkError(f"none of 50 new volumes was placed on {members}")
 
     def run_bench(self, seconds: float, *options: object) -> Figures:
-        """Returns the figures of the writes, or of the reads if there is no write."""
+        """The latencies are those of the writes, or of the reads if there is no write."""
         result = self.query("bench", "--duration", seconds, *options)
         requests = result["writes" if result["writes"]["per_second"] else "reads"]
-        return {"iops": requests["per_second"], "mib_s": result["bytes_per_second"] / MIB,
+        return {"iops": result["writes"]["per_second"] + result["reads"]["per_second"],
+                "mib_s": result["bytes_per_second"] / MIB,
                 "p50_ms": requests["p50_ms"], "p99_ms": requests["p99_ms"]}
 
     def wait_until_healthy(self) -> None:
@@ -231,6 +236,26 @@ class Cluster:
             return bool(states["degraded"] + states["unavailable"] == 0)
 
         wait_until(is_healthy, "healthy state of all volumes")
+
+
+class CostMeter:
+    """Measures what a cluster's servers and gateway use from its creation on."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.server_pids = cluster.get_pids("server")
+        self.start_bytes = self.read_written_bytes()
+        self.cpu_meter = CpuMeter(server=self.server_pids, gateway=cluster.get_pids("gateway"))
+
+    def read_written_bytes(self) -> int:
+        return sum(read_process_counter(pid, "io", "write_bytes") for pid in self.server_pids)
+
+    def get_costs(self, request_count: float) -> Figures:
+        """Per request. `cpu_us` is the sum for the servers and the gateway."""
+        costs = {f"{role}_us": seconds * 1e6 / request_count
+                 for role, seconds in self.cpu_meter.read_used_seconds().items()}
+        written_bytes = self.read_written_bytes() - self.start_bytes
+        return {"cpu_us": costs["server_us"] + costs["gateway_us"], **costs,
+                "written_kib": written_bytes / 1024 / request_count}
 
 
 @contextmanager

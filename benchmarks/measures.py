@@ -13,10 +13,9 @@ from typing import Any
 
 from connection_measures import ConnectionBenchmark
 from harness import (DEFAULT_EXECUTABLE, EXECUTABLE_HELP, GIB, MIB, BenchmarkError, Cluster,
-                     CpuMeter, Figures, build_fio_command, print_figures, read_process_counter,
-                     run_command, run_disk_fio, run_fio, run_in_background, start_ceph,
-                     start_cluster, time_command, wait_until)
-from paced_measures import PacedBenchmark
+                     Figures, build_fio_command, print_figures, run_command, run_disk_fio, run_fio,
+                     run_in_background, start_cluster, time_command, wait_until)
+from interface_measures import JOBS, InterfaceBenchmark, get_time_limit
 from store_measures import StoreBenchmark
 
 RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
@@ -34,8 +33,7 @@ class Benchmark:
         self.options = options
         self.seconds: float = options.seconds
         self.size_bytes: int = options.size_gib * GIB
-        self.pass_count = max(6 * GIB // self.size_bytes, 1)
-        self.time_limit = ("--time_based", f"--runtime={int(self.seconds * 1000)}ms")
+        self.time_limit = get_time_limit(self.seconds)
 
     def start_cluster(self) -> AbstractContextManager[Cluster]:
         return start_cluster(self.options.buddy, self.options.directory, "--servers", 3)
@@ -44,39 +42,6 @@ class Benchmark:
         uri = cluster.create_volume("main", self.size_bytes)
         run_fio(uri, "write", "1M", 16)
         return uri
-
-    def run_fio_jobs(self, uri: str, server_pids: list[int]) -> None:
-        """The jobs that any NBD server can run. `server_pids` may be empty."""
-        print_figures("prefill", run_fio(uri, "write", "1M", 16), "mib_s")
-        print_figures("write_1m", run_fio(uri, "write", "1M", 16, *self.time_limit), "mib_s")
-        # With verification, fio ends a sequential read after one pass even if it is time-based.
-        print_figures("read_1m", run_fio(uri, "read", "1M", 16, f"--loops={self.pass_count}"),
-                      "mib_s")
-        for name, pattern, block_size, depth, keys in (
-                ("read_qd1", "randread", "4k", 1, ["p50_ms", "p99_ms"]),
-                ("read_qd128", "randread", "4k", 128, ["iops"]),
-                ("write_qd1", "randwrite", "4k", 1, ["p50_ms", "p99_ms"])):
-            print_figures(name, run_fio(uri, pattern, block_size, depth, *self.time_limit), *keys)
-        for name, distribution in (("write_uniform", "random"), ("write_zipf", "zipf:0.99")):
-            print_figures(name, run_fio(uri, "randwrite", "4k", 128, *self.time_limit,
-                                        f"--random_distribution={distribution}"), "iops", "p99_ms")
-        self.run_sustained_writes(uri, server_pids)
-
-    def run_sustained_writes(self, uri: str, server_pids: list[int]) -> None:
-        def read_written_bytes() -> int:
-            return sum(read_process_counter(pid, "io", "write_bytes") for pid in server_pids)
-
-        meter, start_bytes = CpuMeter(server=server_pids), read_written_bytes()
-        figures = run_fio(uri, "randwrite", "4k", 128, "--time_based",
-                          f"--runtime={self.options.sustained_seconds}")
-        cpu_seconds, end_bytes = sum(meter.read_used_seconds().values()), read_written_bytes()
-        keys = ["iops", "p99_ms"]
-        if server_pids:
-            figures["per_cpu_s"] = figures["count"] / cpu_seconds
-            figures["amplification"] = (end_bytes - start_bytes) / (2 * 4096 * figures["count"])
-            keys += ["per_cpu_s", "amplification"]
-        print_figures("write_qd128", figures, *keys)
-        print_figures("read_1m_fragmented", run_fio(uri, "read", "1M", 16), "mib_s")
 
     def wait_for_log_peak(self, cluster: Cluster, server: str) -> None:
         """Records the longest log for --sustained-seconds, then waits for 95% of that length."""
@@ -107,46 +72,6 @@ class Benchmark:
                 figures = run_disk_fio(path, pattern, block_size, depth, size, *self.time_limit,
                                        f"--numjobs={job_count}")
                 print_figures(f"disk_{name}", figures, key)
-
-    def measure_fio(self) -> None:
-        """fio's own limits: the jobs of `nbd` against nbdkit, with one copy in memory"""
-        with tempfile.TemporaryDirectory() as directory:
-            socket = Path(directory) / "nbd.sock"
-            with run_in_background("nbdkit", "--foreground", "--unix", socket, "memory",
-                                   self.size_bytes, "allocator=malloc"):
-                wait_until(socket.exists, "socket of nbdkit")
-                self.run_fio_jobs(f"nbd+unix:///?socket={socket}", [])
-
-    def measure_ceph(self) -> None:
-        """the jobs of `nbd` against a local Ceph cluster; installs Ceph, and needs root"""
-        with start_ceph(self.options.directory, self.size_bytes) as uri:
-            self.run_fio_jobs(uri, [])
-
-    def measure_nbd(self) -> None:
-        """fio over NBD: 1 MiB sequential and 4 KiB random I/O, and writes per CPU-second"""
-        if self.options.peer_uri:
-            return self.run_fio_jobs(self.options.peer_uri, [])
-        with self.start_cluster() as cluster:
-            uri = cluster.create_volume("main", self.size_bytes)
-            self.run_fio_jobs(uri, cluster.get_pids("server"))
-            print_figures("peak", {"server_mib": cluster.read_peak_memory_mib("server")})
-
-    def measure_native(self) -> None:
-        """the native client: 4 KiB, 1 MiB, mixed and unaligned requests"""
-        with self.start_cluster() as cluster:
-            cluster.create_volume("main", self.size_bytes)
-            cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
-            for name, options in (
-                    ("native_write_1m", (*SEQUENTIAL_1M, "--write-fraction", 1)),
-                    ("native_read_1m", (*SEQUENTIAL_1M, "--write-fraction", 0)),
-                    ("native_qd1", (*RANDOM_WRITES, "--queue-depth", 1)),
-                    ("native_qd128", (*RANDOM_WRITES, "--queue-depth", 128)),
-                    ("mixed_qd32", ("--profile", "mixed", "--queue-depth", 32)),
-                    ("unaligned_qd1", ("--unaligned-fraction", 1, "--queue-depth", 1))):
-                seconds = self.options.sustained_seconds if name == "native_qd128" else self.seconds
-                figures = cluster.run_bench(seconds, "--volume", "main", "--prefilled", *options)
-                print_figures(name, figures, "p50_ms" if name.endswith("qd1") else
-                              "iops" if name == "native_qd128" else "mib_s")
 
     def measure_parallel(self) -> None:
         """1 MiB sequential I/O of three native clients, whose primaries are on three servers"""
@@ -327,7 +252,7 @@ class Benchmark:
 
 MEASURES: dict[str, tuple[type, Callable[[Any], None]]] = {
     name.removeprefix("measure_"): (owner, function)
-    for owner in (Benchmark, StoreBenchmark, PacedBenchmark, ConnectionBenchmark)
+    for owner in (InterfaceBenchmark, Benchmark, StoreBenchmark, ConnectionBenchmark)
     for name, function in vars(owner).items() if name.startswith("measure_")}
 
 
@@ -347,6 +272,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--sustained-seconds", type=int, default=60,
                         help="length of the writes at depth 128 (default: 60)")
     parser.add_argument("--size-gib", type=int, default=2, help="volume size (default: 2)")
+    parser.add_argument("--job", action="append", dest="jobs", choices=[job.name for job in JOBS],
+                        metavar="NAME", help="run only these of the jobs of `nbd`; repeatable")
     parser.add_argument("--peer-uri", help="run only `nbd`, and OVERWRITE this NBD export")
     options = parser.parse_args()
     if unknown_names := set(options.measures) - set(MEASURES):
