@@ -227,7 +227,7 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   table.read_count("max_connections", connection_count, 1, 1'000'000);
   options.max_connection_count = connection_count;
   read_size_at_least(table, "connection_buffer", options.max_connection_buffer_bytes,
-                     kMaxNbdPayloadBytes);
+                     kMaxPayloadBytes);
   read_size_at_least(table, "total_buffer", options.max_total_buffer_bytes, kMinTotalBufferBytes);
   table.read_duration("shutdown_timeout", options.shutdown_timeout);
 }

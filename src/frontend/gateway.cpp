@@ -13,9 +13,9 @@ Result<> validate_options(const GatewayOptions& options) {
   if (options.listen_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the gateway has no listen address");
   }
-  if (options.max_connection_buffer_bytes < kMaxNbdPayloadBytes) {
+  if (options.max_connection_buffer_bytes < kMaxPayloadBytes) {
     return make_error(ErrorCode::kInvalidArgument, "max_connection_buffer_bytes={} is below {}",
-                      options.max_connection_buffer_bytes, kMaxNbdPayloadBytes);
+                      options.max_connection_buffer_bytes, kMaxPayloadBytes);
   }
   if (options.max_total_buffer_bytes < kMinTotalBufferBytes) {
     return make_error(ErrorCode::kInvalidArgument, "max_total_buffer_bytes={} is below {}",

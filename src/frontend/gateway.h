@@ -16,8 +16,8 @@
 namespace buddy {
 
 // The longest read or write that the gateway accepts.
-inline constexpr uint64_t kMaxNbdPayloadBytes = 32 * kMiB;
-inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxNbdPayloadBytes;
+inline constexpr uint64_t kMaxPayloadBytes = 32 * kMiB;
+inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxPayloadBytes;
 
 struct GatewayOptions {
   // NBD has no retryable error, so a request that exceeds io_timeout closes its connection.

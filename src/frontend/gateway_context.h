@@ -1,10 +1,10 @@
 #pragma once
 
+#include "frontend/commands/command_queue.h"
 #include "frontend/exports/export_opener.h"
 #include "frontend/gateway.h"
 #include "frontend/gateway_counters.h"
 #include "frontend/memory_budget.h"
-#include "frontend/nbd/command_queue.h"
 
 namespace buddy {
 

@@ -44,10 +44,10 @@ TEST_F(GatewayTest, ReconnectDiscardsUnreadWriteOfClosedConnection) {
   options.max_total_buffer_bytes = 128 * kMiB;
   // Two connections that never send their payloads leave too little memory for a large command.
   for (int index = 0; index < 2; ++index) {
-    open_export("other").send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+    open_export("other").send_command(nbd::kWrite, 0, kMaxPayloadBytes);
   }
   NbdTestClient& old_client = open_export();
-  old_client.send_command(nbd::kRead, 0, kMaxNbdPayloadBytes);
+  old_client.send_command(nbd::kRead, 0, kMaxPayloadBytes);
   old_client.send_write(0, "old");
   world.run_for(1s);
   // Hides the close behind unread bytes.
@@ -91,7 +91,7 @@ TEST_F(GatewayTest, ShutdownEndsAtItsTimeout) {
 }
 
 TEST_F(GatewayTest, RejectsLimitsBelowLargestPayload) {
-  options.max_total_buffer_bytes = kMaxNbdPayloadBytes;
+  options.max_total_buffer_bytes = kMaxPayloadBytes;
   EXPECT_FALSE(start_gateway(host, options, std::make_unique<MemoryClient>(host, cluster)));
 }
 

@@ -242,7 +242,7 @@ void NbdHandshake::send_export_info(const nbd::ExportDescription& description) {
   send_reply(nbd::kReplyInfo, encode_struct(nbd::BlockSizeInfo{
                                   .minimum_bytes = kMinimumBlockBytes,
                                   .preferred_bytes = kBlockBytes,
-                                  .maximum_bytes = kMaxNbdPayloadBytes,
+                                  .maximum_bytes = kMaxPayloadBytes,
                               }));
   send_reply(nbd::kReplyAck);
 }

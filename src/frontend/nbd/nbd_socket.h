@@ -6,13 +6,13 @@
 #include <string_view>
 #include <vector>
 
-#include "frontend/exports/peer.h"
+#include "frontend/commands/block_command.h"
 
 namespace buddy {
 
 // A stream whose reader may stop in the middle of the received bytes. The rest is kept, and the
 // stream is not read until the reader has consumed it.
-class NbdSocket final : public PeerConnection {
+class NbdSocket final : public CommandConnection {
  public:
   // None of these may destroy the socket.
   struct Handlers {
@@ -41,7 +41,7 @@ class NbdSocket final : public PeerConnection {
   void send_text(std::string_view text) { send_copy(std::as_bytes(std::span(text))); }
 
   // Not from inside consume_input.
-  void resume_input();
+  void resume_input() override;
   // As if the bytes had arrived from `peer`. Call it before any have.
   void inject_input(ByteSpan bytes, const Peer& peer) {
     peer_ = peer;
@@ -59,15 +59,15 @@ class NbdSocket final : public PeerConnection {
   void close();
   void close_with_error(std::string_view reason) override;
 
-  bool is_open() const { return stream_ != nullptr; }
-  bool is_accepting_input() const { return !is_input_stopped_; }
+  bool is_open() const override { return stream_ != nullptr; }
+  bool is_accepting_input() const override { return !is_input_stopped_; }
   // The sender of the first bytes.
   const Peer& get_peer() const override { return peer_; }
   Duration probe_peer() override { return is_open() ? stream_->probe_peer() : Duration::max(); }
   bool has_peer_closed() const override { return !is_open() || stream_->has_peer_closed(); }
   bool has_peer_hung_up() const override { return !is_open() || stream_->has_peer_hung_up(); }
   bool is_disconnecting() const override { return is_input_paused_; }
-  size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
+  size_t get_unsent_bytes() const override { return is_open() ? stream_->get_unsent_bytes() : 0; }
   size_t get_kernel_queue_bytes() const {
     return is_open() ? stream_->get_kernel_queue_bytes() : 0;
   }

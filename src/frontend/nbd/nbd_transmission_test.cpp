@@ -83,7 +83,7 @@ TEST_F(NbdTransmissionTest, RejectsInvalidCommandsAndContinues) {
 TEST_F(NbdTransmissionTest, ClosesOnBadMagicAndOversizedWrite) {
   open_export().send_bytes(std::string(sizeof(nbd::RequestHeader), 'x'));
   EXPECT_TRUE(clients.back().wait_until_closed());
-  open_export().send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes + 1);
+  open_export().send_command(nbd::kWrite, 0, kMaxPayloadBytes + 1);
   EXPECT_TRUE(clients.back().wait_until_closed());
 }
 
@@ -188,13 +188,13 @@ TEST_F(NbdTransmissionTest, OnlyCommandsWithoutAConflictOvertakeStalledWrites) {
 
 TEST_F(NbdTransmissionTest, PausedClientIsClosedOnlyWhenAnotherNeedsItsMemory) {
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
-  cluster.data.resize(kMaxNbdPayloadBytes);
+  cluster.data.resize(kMaxPayloadBytes);
   for (const char* name : {"a", "b", "c"}) {
-    open_export(name).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+    open_export(name).send_command(nbd::kWrite, 0, kMaxPayloadBytes);
   }
   world.run_for(60s);
-  EXPECT_GT(get_metric("buffer_bytes"), 3 * kMaxNbdPayloadBytes);
-  EXPECT_EQ(open_export().read_range(0, kMaxNbdPayloadBytes).size(), kMaxNbdPayloadBytes);
+  EXPECT_GT(get_metric("buffer_bytes"), 3 * kMaxPayloadBytes);
+  EXPECT_EQ(open_export().read_range(0, kMaxPayloadBytes).size(), kMaxPayloadBytes);
   EXPECT_EQ(std::ranges::count_if(clients,
                                   [](NbdTestClient& client) { return client.wait_until_closed(); }),
             1);
@@ -203,14 +203,14 @@ TEST_F(NbdTransmissionTest, PausedClientIsClosedOnlyWhenAnotherNeedsItsMemory) {
 TEST_F(NbdTransmissionTest, PausedRemoteClientWithATokenIsClosedAndContinues) {
   select_peer(kRemote);
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
-  cluster.data.resize(kMaxNbdPayloadBytes);
+  cluster.data.resize(kMaxPayloadBytes);
   std::vector<std::string> endpoints;
   for (const char* name : {"a", "b", "c"}) {
     endpoints.push_back(attach_token("name: 'vm'", name));
-    open_export(endpoints.back()).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+    open_export(endpoints.back()).send_command(nbd::kWrite, 0, kMaxPayloadBytes);
   }
   world.run_for(60s);
-  EXPECT_EQ(open_export().read_range(0, kMaxNbdPayloadBytes).size(), kMaxNbdPayloadBytes);
+  EXPECT_EQ(open_export().read_range(0, kMaxPayloadBytes).size(), kMaxPayloadBytes);
   const auto closed = std::ranges::find_if(
       clients, [](NbdTestClient& client) { return client.wait_until_closed(); });
   EXPECT_EQ(write_text(open_export(endpoints.at(closed - clients.begin())), "a"), nbd::kSuccess);
@@ -221,7 +221,7 @@ TEST_F(NbdTransmissionTest, PausedUnidentifiedWriterKeepsItsConnectionAlthoughAn
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   for (const char* name : {"a", "b", "c", "waiting"}) {
     EXPECT_EQ(write_text(open_export(name), "x"), nbd::kSuccess);
-    clients.back().send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+    clients.back().send_command(nbd::kWrite, 0, kMaxPayloadBytes);
   }
   for (NbdTestClient& client : clients) EXPECT_FALSE(client.wait_until_closed(10s));
 }
@@ -229,7 +229,7 @@ TEST_F(NbdTransmissionTest, PausedUnidentifiedWriterKeepsItsConnectionAlthoughAn
 TEST_F(NbdTransmissionTest, SlowClientKeepsItsMemoryAlthoughAnotherWaits) {
   options.max_total_buffer_bytes = kMinTotalBufferBytes;
   for (const char* name : {"a", "b", "c", "waiting"}) {
-    open_export(name).send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes);
+    open_export(name).send_command(nbd::kWrite, 0, kMaxPayloadBytes);
   }
   for (size_t index = 0; index < 40; ++index) {
     NbdTestClient& client = clients[index % clients.size()];
@@ -239,11 +239,11 @@ TEST_F(NbdTransmissionTest, SlowClientKeepsItsMemoryAlthoughAnotherWaits) {
 }
 
 TEST_F(NbdTransmissionTest, AcceptsLargestPayloadWithSmallestLimits) {
-  options.max_connection_buffer_bytes = kMaxNbdPayloadBytes;
-  options.max_total_buffer_bytes = 4 * kMaxNbdPayloadBytes;
-  cluster.data.resize(kMaxNbdPayloadBytes);
+  options.max_connection_buffer_bytes = kMaxPayloadBytes;
+  options.max_total_buffer_bytes = 4 * kMaxPayloadBytes;
+  cluster.data.resize(kMaxPayloadBytes);
   NbdTestClient& client = open_export();
-  const std::string data(kMaxNbdPayloadBytes, 'x');
+  const std::string data(kMaxPayloadBytes, 'x');
   client.send_write(0, data);
   EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
   EXPECT_TRUE(client.read_range(0, data.size()) == data);

@@ -5,32 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "client/client.h"
-#include "frontend/nbd/nbd_protocol.h"
-#include "frontend/nbd/nbd_socket.h"
+#include "frontend/commands/block_command.h"
 
 namespace buddy {
-
-// Whether the command stores blocks, for which it may have to await disk space.
-bool is_allocating(const nbd::RequestHeader& command);
-
-struct NbdCommand {
-  struct PartResults {
-    bool is_part_outstanding = false;
-    // The data of a read's finished parts, or the last part's error.
-    Result<BufferList> pieces;
-  };
-
-  bool is_modification() const;
-  uint64_t get_next_offset_bytes() const { return header.offset_bytes + split_bytes; }
-  uint64_t get_remaining_bytes() const { return header.length_bytes - split_bytes; }
-
-  nbd::RequestHeader header;
-  Buffer payload;
-  // The prefix that has been submitted in parts. The rest keeps its position in the queue.
-  uint64_t split_bytes = 0;
-  std::shared_ptr<PartResults> parts;  // Null while split_bytes is 0.
-};
 
 enum class ExecutionStatus {
   kExecuted,
@@ -52,9 +29,9 @@ class CommandQueue {
   };
   using Groups = std::map<const AttachedVolume*, Group>;
 
-  // Resumes the input of `socket` when release_commands is to be repeated.
-  CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolume& volume, NbdSocket& socket,
-               bool is_writable);
+  // Resumes the input of `connection` when release_commands is to be repeated.
+  CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolume& volume,
+               CommandConnection& connection, bool is_writable);
   CommandQueue(const CommandQueue&) = delete;
   CommandQueue& operator=(const CommandQueue&) = delete;
   ~CommandQueue();
@@ -64,15 +41,15 @@ class CommandQueue {
 
   // Call it before pushing commands from newly received input.
   void handle_input() { has_checked_peers_ = false; }
-  void push(NbdCommand command);
+  void push(BlockCommand command);
   // Passes the commands that are due to `try_execute`.
-  void release_commands(const std::function<ExecutionStatus(NbdCommand&)>& try_execute);
-  // The socket accepts no more input. Discards the commands.
+  void release_commands(const std::function<ExecutionStatus(BlockCommand&)>& try_execute);
+  // The connection accepts no more input. Discards the commands.
   void stop();
 
  private:
   struct Entry {
-    NbdCommand command;
+    BlockCommand command;
     uint64_t number = 0;
   };
 
@@ -81,12 +58,12 @@ class CommandQueue {
   // Whether another queue has one.
   bool has_earlier_conflict(const Entry& entry) const;
   std::vector<CommandQueue*> list_abandoned_queues() const;
-  bool must_await_abandoned_sockets();
+  bool must_await_abandoned_connections();
   void wake_other_queues();
 
   Groups& groups_;
   const Groups::iterator group_;
-  NbdSocket& socket_;
+  CommandConnection& connection_;
   const bool is_writable_;
   std::deque<Entry> entries_;
   // Since the last input, no other connection has been found abandoned.

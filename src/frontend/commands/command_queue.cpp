@@ -1,4 +1,4 @@
-#include "frontend/nbd/command_queue.h"
+#include "frontend/commands/command_queue.h"
 
 #include <algorithm>
 #include <utility>
@@ -10,43 +10,34 @@ namespace {
 constexpr size_t kMaxCommandCount = 256;
 // A client that has shut down only its sending side may never read the replies that its remaining
 // commands wait for.
-constexpr Duration kAbandonedSocketTimeout = 1s;
+constexpr Duration kAbandonedConnectionTimeout = 1s;
 
-bool is_conflict(const NbdCommand& first, const NbdCommand& second) {
-  const auto starts_within = [](const NbdCommand& inner, const NbdCommand& outer) {
+bool is_conflict(const BlockCommand& first, const BlockCommand& second) {
+  const auto starts_within = [](const BlockCommand& inner, const BlockCommand& outer) {
     return inner.get_next_offset_bytes() - outer.get_next_offset_bytes() <
            outer.get_remaining_bytes();
   };
-  return (first.is_modification() || second.is_modification()) &&
+  return (first.request.is_modification() || second.request.is_modification()) &&
          (starts_within(first, second) || starts_within(second, first));
 }
 
 }  // namespace
 
-bool is_allocating(const nbd::RequestHeader& command) {
-  return command.command == nbd::kWrite || (command.flags & nbd::kNoHole) != 0;
-}
-
-bool NbdCommand::is_modification() const {
-  return header.command == nbd::kWrite || header.command == nbd::kTrim ||
-         header.command == nbd::kWriteZeroes;
-}
-
 CommandQueue::CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolume& volume,
-                           NbdSocket& socket, bool is_writable)
+                           CommandConnection& connection, bool is_writable)
     : groups_(groups),
       group_(groups.try_emplace(&volume).first),
-      socket_(socket),
+      connection_(connection),
       is_writable_(is_writable),
-      wake_timer_(runtime.create_timer([this] { socket_.resume_input(); })),
+      wake_timer_(runtime.create_timer([this] { connection_.resume_input(); })),
       abandonment_timer_(runtime.create_timer([this] {
         for (CommandQueue* queue : list_abandoned_queues()) {
           // Otherwise it waits only for the volume, and its client may await every reply.
-          if (queue->socket_.get_unsent_bytes() == 0) continue;
-          queue->socket_.close_with_error(
+          if (queue->connection_.get_unsent_bytes() == 0) continue;
+          queue->connection_.close_with_error(
               "the client reads no replies, and writes on another connection");
         }
-        socket_.resume_input();
+        connection_.resume_input();
       })) {
   group_->second.queues.push_back(this);
 }
@@ -61,30 +52,30 @@ bool CommandQueue::is_full() const {
   return entries_.size() >= kMaxCommandCount;
 }
 
-void CommandQueue::push(NbdCommand command) {
+void CommandQueue::push(BlockCommand command) {
   entries_.push_back({std::move(command), ++group_->second.last_number});
 }
 
 void CommandQueue::release_commands(
-    const std::function<ExecutionStatus(NbdCommand&)>& try_execute) {
+    const std::function<ExecutionStatus(BlockCommand&)>& try_execute) {
   // An index above 0 means that the first command is allocating and throttled.
   for (size_t index = 0; index < entries_.size();) {
     const auto next = entries_.begin() + index;
-    if (index > 0 && (is_allocating(next->command.header) || has_predecessor(*next))) {
+    if (index > 0 && (next->command.request.is_allocating() || has_predecessor(*next))) {
       ++index;
       continue;
     }
     if (!is_awaited_ && has_earlier_conflict(*next)) return;
-    if (next->command.is_modification() && must_await_abandoned_sockets()) return;
-    // The execution may close the socket, which stops this queue.
+    if (next->command.request.is_modification() && must_await_abandoned_connections()) return;
+    // The execution may close the connection, which stops this queue.
     Entry entry = std::move(*next);
     entries_.erase(next);
     const uint64_t split_bytes = entry.command.split_bytes;
     const ExecutionStatus status = try_execute(entry.command);
     const bool is_executed = status == ExecutionStatus::kExecuted;
     if (is_executed || entry.command.split_bytes != split_bytes) wake_other_queues();
-    if (is_executed || !socket_.is_open()) continue;
-    const bool may_be_overtaken = is_allocating(entry.command.header);
+    if (is_executed || !connection_.is_open()) continue;
+    const bool may_be_overtaken = entry.command.request.is_allocating();
     entries_.insert(entries_.begin() + index++, std::move(entry));
     if (!may_be_overtaken) return;
   }
@@ -112,16 +103,17 @@ std::vector<CommandQueue*> CommandQueue::list_abandoned_queues() const {
   std::vector<CommandQueue*> queues;
   for (CommandQueue* queue : group_->second.queues) {
     // Closed connections go in the order of their age, so that no two wait for each other.
-    if (queue == this && queue != group_->second.queues.back() && socket_.has_peer_closed()) break;
-    if (queue != this && queue->is_writable_ && queue->socket_.is_accepting_input() &&
-        queue->socket_.has_peer_closed()) {
+    if (queue == this && queue != group_->second.queues.back() && connection_.has_peer_closed())
+      break;
+    if (queue != this && queue->is_writable_ && queue->connection_.is_accepting_input() &&
+        queue->connection_.has_peer_closed()) {
       queues.push_back(queue);
     }
   }
   return queues;
 }
 
-bool CommandQueue::must_await_abandoned_sockets() {
+bool CommandQueue::must_await_abandoned_connections() {
   if (has_checked_peers_ || !is_writable_) return false;
   const std::vector<CommandQueue*> abandoned = list_abandoned_queues();
   for (CommandQueue* queue : abandoned) {
@@ -131,7 +123,7 @@ bool CommandQueue::must_await_abandoned_sockets() {
   if (has_checked_peers_) {
     abandonment_timer_->stop();
   } else if (!abandonment_timer_->is_started()) {
-    abandonment_timer_->start(kAbandonedSocketTimeout);
+    abandonment_timer_->start(kAbandonedConnectionTimeout);
   }
   return !has_checked_peers_;
 }
