@@ -37,7 +37,8 @@ class ControllerProcess final : public Controller {
             },
             [this](DiskId disk) {
               if (leader_) leader_->handle_overdue_heartbeat(disk);
-            }),
+            },
+            [this](bool has_outage) { log_.set_outage(has_outage); }),
         processes_(runtime, options_, log_, connections_),
         presence_(runtime, log_.get_state(), monitor_),
         query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},

@@ -108,7 +108,10 @@ void Leader::handle_state_changes(const StateChanges& changes) {
     sessions_.announce_address(context_.get_disk(disk));
     routes_.announce_address(context_.get_disk(disk));
   }
-  for (const DiskId disk : changes.disks) planner_.on_disk_changed(disk);
+  for (const DiskId disk : changes.disks) {
+    log_verifier_.update_disk(context_.get_disk(disk));
+    planner_.on_disk_changed(disk);
+  }
   for (size_t index = 0; index < changes.volumes.size(); ++index) {
     prefetch_group(index, changes.volumes.size(), [&](size_t next_index) {
       context_.prefetch_volume(changes.volumes[next_index].id);
@@ -173,6 +176,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
 void Leader::handle_disk_change(DiskId disk) {
   const Disk* record = context_.state.disks.find(disk);
   if (record == nullptr) return;
+  log_verifier_.update_disk(*record);
   planner_.on_disk_changed(disk);
   if (context_.monitor.get_status(*record).condition != proto::CONDITION_FULL_DISK) return;
   for (const VolumeId id : record->volumes)
@@ -190,6 +194,7 @@ void Leader::handle_overdue_heartbeat(DiskId disk) {
 }
 
 void Leader::handle_session_change(const Disk& disk) {
+  log_verifier_.update_disk(disk);
   copies_.handle_session_change(disk);
   verifier_.handle_session_change(disk);
   sent_settings_.resize(context_.state.disks.size());

@@ -49,6 +49,10 @@ class DurableLog {
 
   virtual ~DurableLog() = default;
 
+  // While urgent, the log replaces a silent leading member sooner, at the risk of deposing one that
+  // has only paused.
+  virtual void set_urgent(bool /*is_urgent*/) {}
+
   virtual void read(uint64_t first_index, Callback<LogPage> callback) = 0;
 
   // If the head equals `expected`, stores `record` at the next index, sets the head's term to

@@ -105,7 +105,9 @@ void ReplicatedLog::handle_timer() {
   if (append_) {
     read_back_append();
   } else if (is_leader_) {
-    begin_append(queue_.take_record(), get_state().term);
+    append_if_due();
+  } else if (takeover_policy_.may_postpone_read(now, summarize_heartbeats())) {
+    timer_->start(kLogPollInterval);
   } else if (may_skip_read && takeover_policy_.is_leader_silent(now, summarize_heartbeats()) &&
              should_take_over(now)) {
     take_over(/*is_truncated=*/false);
@@ -336,6 +338,15 @@ void ReplicatedLog::take_over(bool is_truncated) {
 void ReplicatedLog::send_heartbeat() {
   heartbeat_timer_->start(kLogPollInterval);
   handlers_.send_heartbeat();
+}
+
+void ReplicatedLog::append_if_due() {
+  const Duration idle_time = runtime_.get_time() - confirmation_time_;
+  if (queue_.get_record_count() > 0 || idle_time >= kIdleAppendInterval ||
+      (idle_time >= kLivenessInterval && handlers_.is_leader_needed())) {
+    return begin_append(queue_.take_record(), get_state().term);
+  }
+  timer_->start(std::min(kLogPollInterval, kIdleAppendInterval - idle_time));
 }
 
 void ReplicatedLog::begin_append(RecordQueue::QueuedRecord queued, uint64_t term,

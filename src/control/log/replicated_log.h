@@ -62,6 +62,8 @@ class ReplicatedLog {
   uint64_t get_append_count() const { return append_count_; }
   HeartbeatSummary summarize_heartbeats() const;
 
+  // See HeartbeatMonitor::has_outage.
+  void set_outage(bool has_outage) { log_->set_urgent(has_outage); }
   void record_leader_heartbeat(uint64_t term);
   // A server has followed a leader of `term`, and ignores those of lower terms. So it never
   // registers with a leader on a rolled-back log, and this is the only evidence of the rollback.
@@ -107,6 +109,8 @@ class ReplicatedLog {
   void schedule_step_down(std::string_view reason);
 
   void send_heartbeat();
+  // Appends the queued records at once, and otherwise an empty one when that is due.
+  void append_if_due();
   void begin_append(RecordQueue::QueuedRecord queued, uint64_t term, bool is_truncated = false);
   void send_append();
   void read_back_append();

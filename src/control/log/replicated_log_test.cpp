@@ -48,6 +48,20 @@ TEST_F(ReplicatedLogTest, StandbyReplacesLeaderThatServersCannotReach) {
   EXPECT_EQ(get_state().term, term);
 }
 
+TEST_F(ReplicatedLogTest, LeaderAppendsRarelyUntilAServerNeedsIt) {
+  const auto count_appends = [&] {
+    world.run_for(1s);
+    const uint64_t first_index = log.get_state().head.last_index;
+    world.run_for(30s);
+    return static_cast<double>(log.get_state().head.last_index - first_index);
+  };
+  const uint64_t term = get_state().term;
+  EXPECT_NEAR(count_appends(), 100, 2);
+  servers.front().heartbeat.set_lacks_leader(true);
+  EXPECT_NEAR(count_appends(), 300, 2);
+  EXPECT_EQ(get_state().term, term);
+}
+
 // Three quarters of the calls fail, so a leader sometimes steps down by chance, and the result of a
 // single run depends on the random sequence.
 TEST(SlowLogTest, CausesFewTakeovers) {

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kMaxReadInterval = kMaxLogLatency + kLogPollInterval;
 constexpr Duration kMaxRecordInterval = 2 * kMaxLogLatency + kLivenessInterval;
-// Exceeds the interval at which a standby sees the records of an idle leader on a fast log.
+// Exceeds the interval at which a standby sees the records of a needed leader on a fast log.
 constexpr Duration kMinSilenceTimeout = kLivenessInterval + kLogPollInterval * 3 / 2;
 // A takeover interrupts the fills, so the shorter timeouts apply only while the leader is needed.
 constexpr Duration kIdleTimeout = 1500ms;
@@ -23,6 +23,7 @@ constexpr Duration kReportTakeoverInterval = 2min;
 constexpr Duration kAllowancePerVolume = 1us;
 constexpr double kBackoffFactor = 3;
 constexpr Duration kSteadyPeriod = kStallBound;
+constexpr Duration kMaxSteadyInterval = kIdleAppendInterval + kSlowLogLatency;
 // The back-off ends at kMaxRecordInterval, which fits the stall bound. Overloaded leaders would
 // then depose each other without end, so their limit grows by a multiple of their processor time.
 // The factor allows for a successor that shares its processor.
@@ -76,7 +77,7 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
     // An earlier record may have been in flight when the leader was descheduled.
     unproductive_takeover_count_ = 0;
   }
-  if (now - std::exchange(append_time_, now) > kMaxReadInterval) series_start_time_ = now;
+  if (now - std::exchange(append_time_, now) > kMaxSteadyInterval) series_start_time_ = now;
   if (is_takeover) {
     ++takeover_count_;
     series_start_time_ = now;
@@ -150,10 +151,18 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
   return true;
 }
 
+bool TakeoverPolicy::is_heartbeat_overdue(MonotonicTime now) const {
+  return heartbeat_time_ && now - *heartbeat_time_ > 2 * kLogPollInterval;
+}
+
+bool TakeoverPolicy::may_postpone_read(MonotonicTime now,
+                                       const HeartbeatSummary& heartbeats) const {
+  return !heartbeats.is_leader_needed && heartbeat_time_ && !is_heartbeat_overdue(now) &&
+         now - std::min(read_time_, append_time_) < kIdleAppendInterval;
+}
+
 Duration TakeoverPolicy::get_poll_interval(MonotonicTime now) const {
-  const bool is_heartbeat_overdue =
-      heartbeat_time_ && now - *heartbeat_time_ > 2 * kLogPollInterval;
-  return is_heartbeat_overdue ? kLogPollInterval / 5 : kLogPollInterval;
+  return is_heartbeat_overdue(now) ? kLogPollInterval / 5 : kLogPollInterval;
 }
 
 Duration TakeoverPolicy::get_timeout(Duration urgent_timeout, bool is_leader_needed) const {

@@ -9,7 +9,7 @@
 
 namespace buddy {
 
-// An idle leader appends an empty record this often, which proves that it reaches the log.
+// While it is needed, a leader appends a record this often, which proves that it reaches the log.
 inline constexpr Duration kLivenessInterval = 100ms;
 // Between a standby's reads, and between the leader's heartbeats to the standbys.
 inline constexpr Duration kLogPollInterval = 50ms;
@@ -18,7 +18,10 @@ inline constexpr Duration kLeadershipTimeout = 1s;
 // The stall bound holds up to this latency of the log, and up to this processor time of the leader
 // between two of the log's answers.
 inline constexpr Duration kMaxLogLatency = 300ms;
-// The verdict warns before that limit is reached.
+// While the leader is not needed, it appends and the standbys read this often. The slowest log
+// takes as long, so no timeout depends on this interval.
+inline constexpr Duration kIdleAppendInterval = kMaxLogLatency;
+// The verdict warns before kMaxLogLatency is reached.
 inline constexpr Duration kSlowLogLatency = kMaxLogLatency / 2;
 
 // What the servers' heartbeats and the log tell a standby.
@@ -59,12 +62,15 @@ class TakeoverPolicy {
   bool should_take_over(MonotonicTime read_start_time, const HeartbeatSummary& heartbeats);
   // Whether the leader has timed out at `time`, provided that the log has no further record.
   bool is_leader_silent(MonotonicTime time, const HeartbeatSummary& heartbeats) const;
+  // Whether the leader is idle and healthy, and its next record is not yet due.
+  bool may_postpone_read(MonotonicTime now, const HeartbeatSummary& heartbeats) const;
   // Until the next read.
   Duration get_poll_interval(MonotonicTime now) const;
   // The time without a heartbeat or a record, as of the last call of should_take_over.
   Duration get_silence() const { return read_time_ - progress_time_; }
 
  private:
+  bool is_heartbeat_overdue(MonotonicTime now) const;
   Duration compute_log_silence(MonotonicTime time) const;
   Duration get_timeout(Duration urgent_timeout, bool is_leader_needed) const;
 

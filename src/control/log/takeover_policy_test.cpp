@@ -78,6 +78,27 @@ TEST_F(TakeoverPolicyTest, ReplacesALeaderThatMissesOneDiskOnlyForAReportAndOnly
   EXPECT_FALSE(append_records(1000, kLivenessInterval, heartbeats));
 }
 
+TEST_F(TakeoverPolicyTest, PostponesReadsOnlyWhileAnIdleLeaderSendsHeartbeatsAndRecords) {
+  append_records(1, kIdleAppendInterval);
+  advance_time(kIdleAppendInterval - 1ms, /*has_heartbeats=*/true);
+  EXPECT_TRUE(policy_.may_postpone_read(now_, kIdleFleet));
+  EXPECT_FALSE(policy_.may_postpone_read(now_, kWaitingFleet));
+  advance_time(1ms, /*has_heartbeats=*/true);
+  EXPECT_FALSE(policy_.should_take_over(now_, kIdleFleet));
+  EXPECT_FALSE(policy_.may_postpone_read(now_, kIdleFleet));
+
+  append_records(1, kIdleAppendInterval);
+  advance_time(3 * kLogPollInterval, /*has_heartbeats=*/false);
+  EXPECT_FALSE(policy_.may_postpone_read(now_, kIdleFleet));
+}
+
+TEST_F(TakeoverPolicyTest, IdleLeaderEndsTheBackoff) {
+  volume_count_ = 150'000;
+  record_takeovers(3);
+  append_records(16, kIdleAppendInterval + kLogPollInterval + 10ms);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet), 350);
+}
+
 TEST_F(TakeoverPolicyTest, ToleratesSlowAppendsOfALeaderThatSendsHeartbeats) {
   is_leader_cut_from_log_ = true;
   append_records(1, kLivenessInterval);

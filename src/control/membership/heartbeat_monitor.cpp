@@ -36,12 +36,14 @@ MonotonicTime get_overdue_time(const HeartbeatMonitor::Entry& entry) {
 HeartbeatMonitor::HeartbeatMonitor(Runtime& runtime, const ClusterState& state,
                                    const ConnectionTable& connections,
                                    std::function<void(DiskId)> on_changed,
-                                   std::function<void(DiskId)> on_overdue)
+                                   std::function<void(DiskId)> on_overdue,
+                                   std::function<void(bool)> on_outage)
     : runtime_(runtime),
       state_(state),
       connections_(connections),
       on_changed_(std::move(on_changed)),
       on_overdue_(std::move(on_overdue)),
+      on_outage_(std::move(on_outage)),
       check_time_(runtime.get_time()),
       timer_(runtime.create_timer([this] { check_timeouts(); })) {
   timer_->start(kCheckInterval);
@@ -131,7 +133,7 @@ void HeartbeatMonitor::handle_closed_connection(ConnectionId connection) {
   if (entry.connection == connection) set_reachable(entry, false);
 }
 
-bool HeartbeatMonitor::is_leader_needed() const {
+bool HeartbeatMonitor::has_outage() const {
   const MonotonicTime now = get_observed_time();
   size_t overdue_count = 0;
   for (const Entry& entry : entries_) {
@@ -142,10 +144,16 @@ bool HeartbeatMonitor::is_leader_needed() const {
         ++overdue_count;
       continue;
     }
-    if (entry.lacks_leader) return true;
     if (now >= get_overdue_time(entry)) ++overdue_count;
   }
   return overdue_count * 10 > reachable_count_;
+}
+
+bool HeartbeatMonitor::is_leader_needed() const {
+  const auto is_waiting = [](const Entry& entry) {
+    return entry.status.is_reachable && entry.lacks_leader;
+  };
+  return std::ranges::any_of(entries_, is_waiting) || has_outage();
 }
 
 bool HeartbeatMonitor::has_unanswered_report() const {
@@ -208,6 +216,7 @@ void HeartbeatMonitor::check_timeouts() {
   }
   mark_silent_zones(now);
   if (!is_leader_ && size_t{reachable_count_} * 2 < entries_.size()) expire_current_losses();
+  if (has_outage() != had_outage_) on_outage_(had_outage_ = !had_outage_);
   timer_->start(kCheckInterval);
 }
 

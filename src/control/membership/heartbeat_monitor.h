@@ -39,9 +39,10 @@ class HeartbeatMonitor {
   };
 
   // `on_changed` reports changes of is_reachable and condition. `on_overdue` reports each
-  // overdue heartbeat of a reachable disk once.
+  // overdue heartbeat of a reachable disk once. `on_outage` reports changes of has_outage.
   HeartbeatMonitor(Runtime& runtime, const ClusterState& state, const ConnectionTable& connections,
-                   std::function<void(DiskId)> on_changed, std::function<void(DiskId)> on_overdue);
+                   std::function<void(DiskId)> on_changed, std::function<void(DiskId)> on_overdue,
+                   std::function<void(bool)> on_outage);
 
   // `changes` is null if the whole state was replaced.
   void handle_state_change(const StateChanges* changes);
@@ -55,8 +56,9 @@ class HeartbeatMonitor {
   Entry& get_entry(const Disk& disk) { return entries_[disk.index]; }
   const DiskStatus& get_status(const Disk& disk) const { return entries_[disk.index].status; }
   uint32_t get_reachable_count() const { return reachable_count_; }
-  // Whether a server waits for the leader, or soon will because a tenth of the heartbeats are
-  // overdue or have just timed out.
+  // Whether a tenth of the heartbeats are overdue or have just timed out.
+  bool has_outage() const;
+  // Whether a server waits for the leader, or soon will because of an outage.
   bool is_leader_needed() const;
   // Whether a disk waits for the leader's answer to a report. One that has just returned does not
   // count, because it reconnects to the controllers in any order.
@@ -95,11 +97,13 @@ class HeartbeatMonitor {
   const ConnectionTable& connections_;
   std::function<void(DiskId)> on_changed_;
   std::function<void(DiskId)> on_overdue_;
+  std::function<void(bool)> on_outage_;
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   std::vector<Zone> zones_;  // By Server::zone_index.
   uint32_t reachable_count_ = 0;
   bool is_leader_ = false;
+  bool had_outage_ = false;
   MonotonicTime check_time_;
   std::unique_ptr<Timer> timer_;
 };

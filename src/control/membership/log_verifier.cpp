@@ -5,6 +5,23 @@
 
 namespace buddy {
 
+LogVerifier::LogVerifier(const LeaderContext& context, const ServerSessions& sessions,
+                         const ProcessRegistry& processes)
+    : context_(context), sessions_(sessions), processes_(processes) {
+  for (const Disk* disk : context.state.disks_by_index) update_disk(*disk);
+}
+
+void LogVerifier::update_disk(const Disk& disk) {
+  disks_.resize(context_.state.disks.size());
+  // Registrar opens a session only if the log has the disk's position.
+  const DiskState state{.is_counted = !disk.is_lost,
+                        .is_verified = !disk.is_lost && sessions_.has_session(disk) &&
+                                       context_.monitor.get_status(disk).is_reachable};
+  const DiskState previous = std::exchange(disks_[disk.index], state);
+  disk_count_ += int{state.is_counted} - int{previous.is_counted};
+  verified_count_ += int{state.is_verified} - int{previous.is_verified};
+}
+
 Result<> LogVerifier::check_log() const {
   const ClusterState& state = context_.state;
   // An unconfirmed restore assumes lost records, and has its own rules for names.
@@ -12,21 +29,12 @@ Result<> LogVerifier::check_log() const {
       is_bug_seeded("unverified_log_is_served")) {
     return {};
   }
-  size_t disk_count = 0;
-  size_t verified_count = 0;
-  for (const Disk* disk : state.disks_by_index) {
-    if (disk->is_lost) continue;
-    ++disk_count;
-    // Registrar opens a session only if the log has the disk's position.
-    if (sessions_.has_session(*disk) && context_.monitor.get_status(*disk).is_reachable)
-      ++verified_count;
-  }
-  if (2 * verified_count >= disk_count) return {};
+  if (2 * verified_count_ >= disk_count_) return {};
   return make_error(ErrorCode::kUnavailable,
                     "the control log is unverified, because a controller and {} of {} disks are "
                     "absent: start every controller or half of the servers, or run `buddy control "
                     "confirm-names --all` if no control host has resumed from a snapshot",
-                    disk_count - verified_count, disk_count);
+                    disk_count_ - verified_count_, disk_count_);
 }
 
 void LogVerifier::trust_log() {

@@ -16,8 +16,10 @@ namespace buddy {
 class LogVerifier {
  public:
   LogVerifier(const LeaderContext& context, const ServerSessions& sessions,
-              const ProcessRegistry& processes)
-      : context_(context), sessions_(sessions), processes_(processes) {}
+              const ProcessRegistry& processes);
+
+  // Call it after each change of the disk's record, session or reachability.
+  void update_disk(const Disk& disk);
 
   // Fails with the remedy while too few processes have verified the log.
   Result<> check_log() const;
@@ -25,9 +27,17 @@ class LogVerifier {
   void trust_log();
 
  private:
+  struct DiskState {
+    bool is_counted = false;
+    bool is_verified = false;
+  };
+
   const LeaderContext& context_;
   const ServerSessions& sessions_;
   const ProcessRegistry& processes_;
+  std::vector<DiskState> disks_;  // By Disk::index.
+  size_t disk_count_ = 0;
+  size_t verified_count_ = 0;
   bool is_trusted_ = false;
 };
 

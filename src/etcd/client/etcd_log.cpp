@@ -1,6 +1,7 @@
 #include "etcd/client/etcd_log.h"
 
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include <boost/asio/post.hpp>
@@ -70,13 +71,17 @@ class EtcdLog final : public DurableLog {
         snapshot_worker_("snapshot", std::move(clients[1])) {}
 
   Result<> start_watchdog(const EtcdLogOptions& options) {
-    auto watchdog = LeaderWatchdog::create(options, [this](size_t index) {
+    const auto on_replaced = [this](size_t index) {
       record_worker_.client.get_https_client().redirect_requests(index);
-    });
+    };
+    auto watchdog =
+        LeaderWatchdog::create(options, {[this] { return is_urgent_.load(); }, on_replaced});
     RETURN_IF_ERROR(watchdog);
     watchdog_ = std::move(*watchdog);
     return {};
   }
+
+  void set_urgent(bool is_urgent) override { is_urgent_ = is_urgent; }
 
   void read(uint64_t first_index, Callback<LogPage> callback) override {
     run_on_worker(
@@ -134,6 +139,7 @@ class EtcdLog final : public DurableLog {
   // A standby's reads keep the connection open that its takeover needs.
   Worker record_worker_;
   Worker snapshot_worker_;
+  std::atomic<bool> is_urgent_ = false;
   std::unique_ptr<LeaderWatchdog> watchdog_;
 };
 

@@ -21,6 +21,8 @@ constexpr uint64_t kProbesPerStatus = 5;
 // Of calls that may need a new connection.
 constexpr CallTiming kCallTiming{.timeout = 300ms, .hedge_interval = 100ms};
 constexpr Duration kElectionPollInterval = 3ms;
+// Of etcd itself.
+constexpr Duration kMaxElectionTimeout = 600ms;
 
 struct Follower {
   uint64_t commit_index = 0;
@@ -33,10 +35,10 @@ struct Follower {
 class ProbingWatchdog final : public LeaderWatchdog {
  public:
   ProbingWatchdog(EtcdLogOptions options, std::vector<std::unique_ptr<HttpsClient>> clients,
-                  std::function<void(size_t)> on_replaced, WatchdogEnvironment environment)
+                  Handlers handlers, WatchdogEnvironment environment)
       : options_(std::move(options)),
         clients_(std::move(clients)),
-        on_replaced_(std::move(on_replaced)),
+        handlers_(std::move(handlers)),
         environment_(std::move(environment)),
         thread_([this](const std::stop_token& token) {
           for (size_t index = 0; !token.stop_requested(); index = (index + 1) % clients_.size()) {
@@ -59,21 +61,38 @@ class ProbingWatchdog final : public LeaderWatchdog {
     // A failed probe closes its connection, and a handshake can outlast kProbeInterval.
     const auto spare_client = environment_.create_client(options_.tls, {options_.endpoints[index]});
     if (!spare_client || !probe_version(**spare_client, kCallTiming)) return;
-    for (uint64_t answer_count = 0; !token.stop_requested(); ++answer_count) {
+    uint64_t answer_count = 0;
+    for (uint64_t probe_count = 0; !token.stop_requested(); ++probe_count) {
       environment_.sleep_for(kProbeInterval);
-      if (answer_count % kProbesPerStatus == 0) {
+      bool has_answer = false;
+      if (probe_count % kProbesPerStatus == 0) {
         const auto status = fetch_member_status(*clients_[index], kProbeTiming);
         if (status && (status->term != leader->term || status->leader != leader->leader)) return;
-        if (status) continue;
-      } else if (probe_version(*clients_[index], kProbeTiming)) {
-        continue;
+        has_answer = status.has_value();
+      } else {
+        has_answer = probe_version(*clients_[index], kProbeTiming);
       }
-      if (!probe_version(**spare_client, kProbeTiming)) {
-        if (answer_count >= kMinAnswerCount) replace_leader(index, *leader);
+      if (has_answer || probe_version(**spare_client, kProbeTiming)) {
+        ++answer_count;
+      } else if (answer_count < kMinAnswerCount || !wait_for_return(index, *leader)) {
         return;
+      } else {
+        probe_version(**spare_client, kCallTiming);  // Reconnects.
       }
-      probe_version(*clients_[index], kCallTiming);  // Reconnects.
+      if (!has_answer) probe_version(*clients_[index], kCallTiming);  // Reconnects.
     }
+  }
+
+  // Returns false if the silent leader has been replaced, here or by etcd's own timeout.
+  bool wait_for_return(size_t index, const MemberStatus& leader) {
+    const MonotonicTime deadline = environment_.get_time() + kMaxElectionTimeout;
+    while (!handlers_.is_urgent()) {
+      if (probe_version(*clients_[index], kProbeTiming)) return true;
+      if (environment_.get_time() >= deadline) return false;
+      environment_.sleep_for(kElectionPollInterval);
+    }
+    replace_leader(index, leader);
+    return false;
   }
 
   // The status waits while etcd syncs its database, but the version does not.
@@ -122,7 +141,7 @@ class ProbingWatchdog final : public LeaderWatchdog {
             kProbeInterval + (result ? 2 * wait_for_vote_request(voter, leader.identifier) : 0ns);
       }
       if (wait_for_leader(*clients_[follower.endpoint_index], leader.term++, timeout)) {
-        return on_replaced_(follower.endpoint_index);
+        return handlers_.on_replaced(follower.endpoint_index);
       }
     }
   }
@@ -156,23 +175,23 @@ class ProbingWatchdog final : public LeaderWatchdog {
 
   const EtcdLogOptions options_;
   const std::vector<std::unique_ptr<HttpsClient>> clients_;  // By endpoint index.
-  const std::function<void(size_t)> on_replaced_;
+  const Handlers handlers_;
   const WatchdogEnvironment environment_;
   std::jthread thread_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<LeaderWatchdog>> LeaderWatchdog::create(
-    const EtcdLogOptions& options, std::function<void(size_t)> on_replaced,
-    WatchdogEnvironment environment) {
+Result<std::unique_ptr<LeaderWatchdog>> LeaderWatchdog::create(const EtcdLogOptions& options,
+                                                               Handlers handlers,
+                                                               WatchdogEnvironment environment) {
   std::vector<std::unique_ptr<HttpsClient>> clients;
   for (const std::string& address : options.endpoints) {
     auto client = environment.create_client(options.tls, {address});
     RETURN_IF_ERROR(client);
     clients.push_back(std::move(*client));
   }
-  return std::make_unique<ProbingWatchdog>(options, std::move(clients), std::move(on_replaced),
+  return std::make_unique<ProbingWatchdog>(options, std::move(clients), std::move(handlers),
                                            std::move(environment));
 }
 

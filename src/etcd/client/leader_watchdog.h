@@ -19,18 +19,24 @@ struct WatchdogEnvironment {
   };
 };
 
-// Probes etcd's leader on a thread of its own, and starts an election as soon as it stops
-// answering.
+// Probes etcd's leader on a thread of its own, and starts an election if it stops answering while
+// the log is urgently needed.
 //
 // etcd sends heartbeats and votes only between syncs, so its election timeout must exceed the
-// slowest sync. A probe does not wait for the disk, so its timeout can be much shorter. Raft is
-// safe whenever an election starts, and etcd's own timeout remains the fallback.
+// slowest sync. A probe does not wait for the disk, so its timeout can be much shorter. But hosts
+// also pause for that long, so etcd's own timeout applies at other times. Raft is safe whenever an
+// election starts.
 class LeaderWatchdog {
  public:
-  // `on_replaced` runs on the watchdog's thread, with the index of an endpoint that follows the new
-  // leader or is that leader.
+  // They run on the watchdog's thread.
+  struct Handlers {
+    std::function<bool()> is_urgent;
+    // Receives the index of an endpoint that follows the new leader or is that leader.
+    std::function<void(size_t)> on_replaced;
+  };
+
   static Result<std::unique_ptr<LeaderWatchdog>> create(const EtcdLogOptions& options,
-                                                        std::function<void(size_t)> on_replaced,
+                                                        Handlers handlers,
                                                         WatchdogEnvironment environment = {});
   virtual ~LeaderWatchdog() = default;
 };

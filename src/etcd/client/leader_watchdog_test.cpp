@@ -51,12 +51,13 @@ class LeaderWatchdogTest : public EventLoopFixture {
       time_ += duration;
       has_ended = time_ >= kRunDuration;
     };
+    const auto on_replaced = [&](size_t index) {
+      redirected_indexes_.push_back(index);
+      replacement_delay_ = time_ - fault_time_;
+    };
     const auto watchdog =
         LeaderWatchdog::create({.endpoints = {"client:0", "client:1", "client:2"}},
-                               [&](size_t index) {
-                                 redirected_indexes_.push_back(index);
-                                 replacement_delay_ = time_ - fault_time_;
-                               },
+                               {[&] { return time_ >= urgent_time_; }, on_replaced},
                                {create_client, [&] { return MonotonicTime() + time_; }, sleep_for});
     EXPECT_TRUE(run_until([&] { return has_ended.load(); }));
   }
@@ -66,6 +67,7 @@ class LeaderWatchdogTest : public EventLoopFixture {
   Duration fault_time_ = 3s;
   std::function<Duration(size_t index, const HttpRequest&)> get_fault_delay_ =
       [](size_t index, const auto&) { return index == 0 ? kNoAnswer : 0s; };
+  Duration urgent_time_{};
   Duration handshake_duration_ = 5ms;
   std::array<uint64_t, 3> commit_indexes_ = {9, 9, 8};
   std::optional<size_t> losing_candidate_index_;
@@ -173,6 +175,28 @@ TEST_F(LeaderWatchdogTest, KeepsALeaderThatOnlyWaitsForItsDisk) {
   EXPECT_THAT(candidate_indexes_, IsEmpty());
 }
 
+TEST_F(LeaderWatchdogTest, KeepsAPausedLeaderUnlessTheLogIsUrgent) {
+  urgent_time_ = kNoAnswer;
+  get_fault_delay_ = [&](size_t index, const auto&) {
+    return index == 0 ? std::max(250ms - time_ % 3s, 0ns) : 0s;
+  };
+  run_watchdog();
+  EXPECT_THAT(candidate_indexes_, IsEmpty());
+}
+
+TEST_F(LeaderWatchdogTest, ReplacesASilentLeaderOnceTheLogIsUrgentDespiteARecentPause) {
+  const Duration cut_time = fault_time_ + 500ms;
+  urgent_time_ = cut_time + 200ms;
+  get_fault_delay_ = [&](size_t index, const auto&) {
+    if (index != 0) return 0ns;
+    return time_ >= cut_time ? kNoAnswer : std::max(fault_time_ + 250ms - time_, 0ns);
+  };
+  run_watchdog();
+  EXPECT_THAT(candidate_indexes_, ElementsAre(1));
+  EXPECT_GE(fault_time_ + replacement_delay_, urgent_time_);
+  EXPECT_LT(fault_time_ + replacement_delay_, urgent_time_ + 70ms);
+}
+
 TEST_F(LeaderWatchdogTest, KeepsALeaderThatHasAnsweredOnlyBriefly) {
   fault_time_ = 1500ms;
   run_watchdog();
@@ -230,7 +254,7 @@ TEST_F(LeaderWatchdogEtcdTest, ReplacesALostLeaderBeforeTheElectionTimeout) {
   std::atomic<int> probe_count = 0;
   std::atomic<bool> is_replaced = false;
   const auto watchdog = LeaderWatchdog::create(
-      options, [&](size_t) { is_replaced = true; },
+      options, {[] { return true; }, [&](size_t) { is_replaced = true; }},
       {create_client,
        [] { return MonotonicTime(read_clock().time_since_epoch() / kTimeoutFactor); },
        [&](Duration duration) {
