@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <tuple>
 #include <utility>
 
 #include "common/seeded_bug.h"
-#include "control/recovery/fill_priority.h"
 #include "rpc/fill_cost.h"
 #include "rpc/timing.h"
 
@@ -14,6 +14,9 @@ namespace buddy {
 namespace {
 
 constexpr double kBudgetWindowSeconds = 10;
+// A window, and the time for which the last bytes of a lease may be in transit.
+constexpr Duration kRetentionTime =
+    add_drift_margin(kRateLeaseDuration + from_seconds(kBudgetWindowSeconds));
 // A source may send a burst of 100 ms, and kMinFlowBurst per flow, on top of its rate.
 constexpr double kBurstFactor = 1 + 0.1 / kBudgetWindowSeconds;
 // A source paces by its own clock, which may be 4% fast.
@@ -49,9 +52,9 @@ BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeove
                                  Transport transport)
     : links_(links),
       transport_(std::move(transport)),
-      silent_flows_(transport_.get_clock,
-                    add_drift_margin(kRateLeaseDuration + from_seconds(kBudgetWindowSeconds))),
+      silent_flows_(transport_.get_clock, kRetentionTime),
       ceilings_(transport_.log),
+      held_share_(kRetentionTime),
       first_lease_time_(takeover_time + add_drift_margin(kRateLeaseDuration)) {}
 
 void BudgetAllocator::inherit_lease(FlowId id, const LinkPath& path, const RateCeiling& ceiling) {
@@ -69,7 +72,14 @@ void BudgetAllocator::inherit_lease(FlowId id, const LinkPath& path, const RateC
 }
 
 void BudgetAllocator::set_budgets(const Budgets& budgets) {
-  if (std::exchange(budgets_, budgets) == budgets) return;
+  if (std::exchange(budgets_, budgets) != budgets) request_allocation();
+}
+
+void BudgetAllocator::set_zone_share(double share) {
+  if (std::exchange(zone_share_, share) != share) request_allocation();
+}
+
+void BudgetAllocator::request_allocation() {
   has_new_demands_ = true;
   next_allocation_time_ = next_update_time_ = {};
   for (auto& [disk, source] : sources_) source.renewal_time = {};
@@ -136,6 +146,68 @@ void BudgetAllocator::update_leases(MonotonicTime now) {
     update_lease(entry->first, entry->second, now);
     entry = entry->second.flows.empty() ? sources_.erase(entry) : std::next(entry);
   }
+  held_share_.record_use(compute_used_zone_share(), now);
+}
+
+uint64_t BudgetAllocator::get_budget(uint32_t link) const {
+  const LinkScope scope = links_.get_scope(link);
+  const uint64_t budget = budgets_[to_integer(scope)];
+  if (scope != LinkScope::kZone || is_bug_seeded("budget_ignores_zone_share")) return budget;
+  return static_cast<uint64_t>(zone_share_ * static_cast<double>(budget));
+}
+
+ZoneUse BudgetAllocator::measure_zone_use(MonotonicTime now) const {
+  ZoneUse use{.held_share = held_share_.get_share(now),
+              .demand = compute_zone_demand(FillPriority::kRebalance),
+              .urgent_demand = compute_zone_demand(FillPriority::kFullCopy)};
+  if (!is_bug_seeded("unused_share_is_not_held"))
+    use.held_share = std::max(use.held_share, zone_share_);
+  for (const ZoneLink& zone : zone_links_)
+    use.silent_share = std::max(use.silent_share, get_zone_fraction(zone.silent_rate));
+  return use;
+}
+
+double BudgetAllocator::get_zone_fraction(double rate) const {
+  const auto budget = static_cast<double>(budgets_[to_integer(LinkScope::kZone)]);
+  return std::min(rate / std::max(budget, 1.0), 1.0);
+}
+
+// The inverse of compute_capacities.
+double BudgetAllocator::compute_used_zone_share() const {
+  double max_rate = 0;
+  for (const ZoneLink& zone : zone_links_) {
+    const auto opposing_rate =
+        static_cast<double>(link_rates_[BudgetLinks::get_reverse_link(zone.link)]);
+    const double paced_rate = static_cast<double>(link_rates_[zone.link]) * kHeaderFactor +
+                              compute_reverse_rate(opposing_rate, zone.opposing_count);
+    const double silent_rate = is_bug_seeded("silent_flow_is_not_held") ? 0 : zone.silent_rate;
+    max_rate = std::max(max_rate,
+                        paced_rate * kBurstFactor * kClockFactor + zone.burst_rate + silent_rate);
+  }
+  return get_zone_fraction(max_rate);
+}
+
+// No more than the budgets of the sending servers allow, or of the receiving ones, or of either's
+// racks.
+double BudgetAllocator::compute_zone_demand(FillPriority lowest_priority) const {
+  std::array<std::set<uint32_t>, 4> links_by_hop;
+  for (const auto& [disk, source] : sources_) {
+    for (const auto& [target, flow] : source.flows) {
+      const LinkPath& path = flow.demand.path;
+      if (flow.serial_number == 0 || flow.demand.priority > to_integer(lowest_priority) ||
+          links_.get_scope(path.back()) != LinkScope::kZone) {
+        continue;
+      }
+      for (size_t hop = 0; hop < links_by_hop.size(); ++hop) links_by_hop[hop].insert(path[hop]);
+    }
+  }
+  double demand = 1;
+  for (const std::set<uint32_t>& links : links_by_hop) {
+    double rate = 0;
+    for (const uint32_t link : links) rate += static_cast<double>(get_budget(link));
+    demand = std::min(demand, get_zone_fraction(rate));
+  }
+  return demand;
 }
 
 uint64_t BudgetAllocator::get_leased_rate(FlowId id) const {
@@ -201,6 +273,7 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
     }
   }
   const auto silent_bytes = silent_flows_.count_link_bytes(links_, budgets_);
+  zone_links_.clear();
   for (uint32_t link = 0; link < flow_counts.size(); ++link) {
     const uint32_t reverse_link = BudgetLinks::get_reverse_link(link);
     const uint64_t opposing_count =
@@ -212,9 +285,11 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
         static_cast<double>(silent_bytes[link].charged_bytes) / kBudgetWindowSeconds +
         std::min(static_cast<double>(silent_bytes[link].outdated_bytes) / kBudgetWindowSeconds,
                  kMaxOutdatedShare * budget);
-    const double paced_rate =
-        (budget - silent_rate - static_cast<double>(burst_bytes) / kBudgetWindowSeconds) /
-        kBurstFactor / (is_bug_seeded("budget_ignores_fast_clocks") ? 1 : kClockFactor);
+    const double burst_rate = static_cast<double>(burst_bytes) / kBudgetWindowSeconds;
+    if (links_.get_scope(link) == LinkScope::kZone)
+      zone_links_.push_back({link, silent_rate, burst_rate, opposing_count});
+    const double paced_rate = (budget - silent_rate - burst_rate) / kBurstFactor /
+                              (is_bug_seeded("budget_ignores_fast_clocks") ? 1 : kClockFactor);
     // Both directions have one budget, so the opposing leases are at most this link's without them.
     double reverse_rate =
         opposing_count > 0 ? compute_reverse_rate(paced_rate / kHeaderFactor, opposing_count) : 0;

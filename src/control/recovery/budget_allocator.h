@@ -7,6 +7,9 @@
 // rate stays reserved until the source acknowledges the lease that lowered it, or the earlier lease
 // expires and SilentFlows takes over. A new leader waits out its predecessor, and then withdraws
 // every recorded ceiling in the same way.
+//
+// Cells share the zone links, so the allocator leases only its cell's share of their budget, and
+// measures how much of it the cell still uses.
 
 #include <array>
 #include <functional>
@@ -18,7 +21,10 @@
 #include "common/identifiers.h"
 #include "common/units.h"
 #include "control/recovery/budget_links.h"
+#include "control/recovery/fill_priority.h"
+#include "control/recovery/held_share.h"
 #include "control/recovery/silent_flows.h"
+#include "control/recovery/zone_use.h"
 #include "control/state/settings.h"
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
@@ -51,6 +57,8 @@ class BudgetAllocator {
   // Call it for each recorded ceiling, before any demand is set.
   void inherit_lease(FlowId id, const LinkPath& path, const RateCeiling& ceiling);
   void set_budgets(const Budgets& budgets);
+  // From 0 to 1, which is the default.
+  void set_zone_share(double share);
   void set_demand(FlowId id, const FlowDemand& demand);
   void clear_demand(FlowId id);
   // Adds a rate for background repairs to the flow, for kRateLeaseDuration.
@@ -61,7 +69,9 @@ class BudgetAllocator {
 
   bool is_idle() const { return sources_.empty(); }
   const Budgets& get_budgets() const { return budgets_; }
-  uint64_t get_budget(uint32_t link) const { return budgets_[to_integer(links_.get_scope(link))]; }
+  // Of a zone link, only this cell's share.
+  uint64_t get_budget(uint32_t link) const;
+  ZoneUse measure_zone_use(MonotonicTime now) const;
   uint64_t get_leased_rate(FlowId id) const;
   // The rate that is reserved on the link.
   uint64_t get_link_rate(uint32_t link) const {
@@ -100,6 +110,18 @@ class BudgetAllocator {
     bool is_inherited = false;
   };
 
+  // What a zone link may carry beside its leased rates, as of the last allocation.
+  struct ZoneLink {
+    uint32_t link = 0;
+    double silent_rate = 0;
+    double burst_rate = 0;
+    uint64_t opposing_count = 0;
+  };
+
+  void request_allocation();
+  double get_zone_fraction(double rate) const;
+  double compute_used_zone_share() const;
+  double compute_zone_demand(FillPriority lowest_priority) const;
   std::vector<Flow*> select_flows(std::vector<uint32_t>& flow_counts);
   void compute_capacities(const std::vector<uint32_t>& flow_counts);
   void expire_repair_demands(MonotonicTime now);
@@ -121,6 +143,9 @@ class BudgetAllocator {
   SilentFlows silent_flows_;
   RateCeilings ceilings_;
   Budgets budgets_{};
+  double zone_share_ = 1;
+  HeldShare held_share_;
+  std::vector<ZoneLink> zone_links_;
   std::map<DiskId, Source> sources_;
   std::map<FlowId, MonotonicTime> repair_expiries_;
   std::vector<uint64_t> link_capacities_;

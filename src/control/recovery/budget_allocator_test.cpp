@@ -202,6 +202,74 @@ TEST_F(BudgetAllocatorTest, KeepsRoomForSilentSourceUntilItsClockHasPassedTheLea
   EXPECT_EQ(get_rate(2, 1), full_rate);
 }
 
+class ZoneShareTest : public BudgetAllocatorTest {
+ protected:
+  ZoneShareTest() {
+    set_budgets({10 * kBudget, 10 * kBudget, kBudget});
+    allocator_->set_zone_share(0.5);
+    run_for(15s);
+  }
+
+  ZoneUse measure_use() const { return allocator_->measure_zone_use(now_); }
+};
+
+TEST_F(ZoneShareTest, LimitsOnlyTheFlowsBetweenZones) {
+  add_flow(0, 1);
+  add_flow(2, 5);
+  run_for(1s);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(0.5 * kBudget));
+  EXPECT_THAT(get_rate(2, 5), is_nearly(10 * kBudget));
+}
+
+TEST_F(ZoneShareTest, UnusedShareIsHeldOnlyUntilItIsLowered) {
+  EXPECT_EQ(measure_use().held_share, 0.5);
+  allocator_->set_zone_share(0.1);
+  EXPECT_EQ(measure_use().held_share, 0.1);
+}
+
+TEST_F(ZoneShareTest, UsedShareIsHeldForAWindowAfterItsSourceHasSlowedDown) {
+  add_flow(0, 1);
+  add_flow(1, 0);
+  run_for(1s);
+  allocator_->set_zone_share(0.1);
+  run_for(13s);
+  EXPECT_NEAR(measure_use().held_share, 0.5, 1e-3);
+  run_for(1s);
+  EXPECT_NEAR(measure_use().held_share, 0.1, 1e-3);
+}
+
+TEST_F(ZoneShareTest, NewLeaderHoldsEverythingForAWindowAfterTheEarlierLeases) {
+  start_leader();
+  allocator_->set_zone_share(0.1);
+  run_for(15s);
+  EXPECT_EQ(measure_use().held_share, 1);
+  run_for(1s);
+  EXPECT_EQ(measure_use().held_share, 0.1);
+}
+
+TEST_F(ZoneShareTest, FrozenFlowStaysHeldInFull) {
+  add_flow(0, 1);
+  run_for(1s);
+  const double lease_share = 2 * get_rate(0, 1) / 10 / kBudget;
+  sources_[0].is_reachable = sources_[1].is_reachable = false;
+  allocator_->set_zone_share(0.01);
+  run_for(1min);
+  EXPECT_GT(measure_use().silent_share, lease_share);
+  EXPECT_GE(measure_use().held_share, measure_use().silent_share);
+  EXPECT_LT(measure_use().held_share, 0.15);
+}
+
+TEST_F(ZoneShareTest, DemandIsWhatTheOtherBudgetsAllow) {
+  set_budgets({kBudget / 10, kBudget, kBudget});
+  add_flow(0, 3, to_integer(FillPriority::kReplay));
+  EXPECT_EQ(measure_use().demand, 0);
+  add_flow(0, 1, to_integer(FillPriority::kReplay));
+  add_flow(0, 2, to_integer(FillPriority::kReplay));
+  add_flow(3, 4, to_integer(FillPriority::kDrain));
+  EXPECT_NEAR(measure_use().urgent_demand, 0.1, 1e-6);
+  EXPECT_NEAR(measure_use().demand, 0.2, 1e-6);
+}
+
 TEST_F(BudgetAllocatorTest, SilentSourceDoesNotExhaustLoweredBudget) {
   add_flow(0, 1);
   run_for(100ms);
