@@ -40,12 +40,14 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
                                                           Duration leader_timeout) {
   auto config = load_admin_config(config_path);
   RETURN_IF_ERROR(config);
+  if (config->cells.size() > 1)
+    return make_error(ErrorCode::kFailedPrecondition, "commands support only one cell so far");
   auto loop = create_event_loop();
   RETURN_IF_ERROR(loop);
 
   auto client = std::make_unique<AdminClient>();
   AdminClient& self = *client;
-  self.client_options_ = {.controller_addresses = config->controller_addresses,
+  self.client_options_ = {.controller_addresses = config->cells.at(kRootCell),
                           .credential = config->credential};
   self.key_path_ = std::filesystem::absolute(config->key_path).lexically_normal();
   self.leader_timeout_ = leader_timeout;
@@ -56,7 +58,7 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
     self.send_request();
   };
   self.connection_ = connect_controllers(
-      *self.loop_, config->controller_addresses, config->credential,
+      *self.loop_, config->cells.at(kRootCell), config->credential,
       {on_session_started, [&self](Frame& frame) { self.handle_frame(frame); }});
   return client;
 }

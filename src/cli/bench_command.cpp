@@ -187,8 +187,9 @@ class BenchCommand : public Command {
   Result<> run(const GlobalOptions& global) override {
     const auto config = global.get_config_path().and_then(load_client_config);
     RETURN_IF_ERROR(config);
-    client_.controller_addresses = config->controller_addresses;
-    client_.credential = config->credential;
+    const std::string zone = client_.zone;
+    apply_client_config(*config, global.config_path, client_);
+    client_.zone = zone;
     client_.description = "bench " + describe_own_process();
     bench_.changes_end = changes_end_.value_or(Duration::max());
     if (!affected_path_.empty()) {

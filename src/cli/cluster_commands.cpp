@@ -28,6 +28,7 @@ Json describe_processes(const LocalCluster& cluster, const LocalCluster::Process
                        {"pid", pid ? Json(*pid) : Json()},
                        {"data_directory", cluster.get_data_directory(*process).string()},
                        {"rack", process->rack},
+                       {"cell", process->cell ? Json(to_integer(*process->cell)) : Json()},
                        {"host", process->host},
                        {"first_port", process->first_port},
                        {"last_port", process->get_last_port()},
@@ -43,10 +44,13 @@ void print_processes(const GlobalOptions& global, const LocalCluster& cluster,
                      const LocalCluster::ProcessList& processes) {
   if (global.is_json) return print_json(describe_processes(cluster, processes));
   std::vector<TableRow> rows = {{"NAME", "ROLE", "ZONE", "RACK", "PID", "ADDRESS"}};
+  const bool has_cells = cluster.get_topology().cell_count > 1;
+  if (has_cells) rows.back().emplace_back("CELL");
   for (const ProcessSpecification* process : processes) {
     const auto pid = cluster.get_pid(*process);
     rows.push_back({process->name, get_role_name(process->role), process->zone, process->rack,
                     pid ? std::to_string(*pid) : "stopped", process->get_address()});
+    if (has_cells) rows.back().push_back(process->cell ? fmt::format("{}", *process->cell) : "");
   }
   print_table(rows);
 }
@@ -72,7 +76,10 @@ class UpCommand : public ClusterCommand {
   void declare_options(OptionList& options) override {
     ClusterCommand::declare_options(options);
     options.add("--servers", topology_.server_count,
-                "Number of servers; a higher one adds servers to an existing cluster [default: 9]");
+                "Number of servers; a higher one adds servers to an existing cluster [default: 9, "
+                "or 6 for each of several cells]");
+    options.add("--cells", topology_.cell_count,
+                "Number of cells; a higher one adds cells to an existing cluster [default: 1]");
     options.add("--servers-per-rack", topology_.servers_per_rack, "Servers in each rack");
     options.add_size("--capacity", capacity_bytes_, "Sparse capacity of a server [default: 8 TiB]");
     options.add_size("--cache", cache_bytes_, "Cache of each event loop [default: 64 MiB]");
@@ -86,10 +93,15 @@ class UpCommand : public ClusterCommand {
   }
 
   Result<> check_arguments() const override {
-    const uint32_t server_count = topology_.server_count.value_or(kDefaultLocalServerCount);
+    const uint32_t server_count = topology_.server_count.value_or(2);
     if (server_count < 2 || server_count > kMaxServerCount) {
       return make_error(ErrorCode::kInvalidArgument, "--servers {}: expected 2 to {}", server_count,
                         kMaxServerCount);
+    }
+    if (const uint32_t count = topology_.cell_count.value_or(1);
+        count == 0 || count > kMaxCellCount) {
+      return make_error(ErrorCode::kInvalidArgument, "--cells {}: expected 1 to {}", count,
+                        kMaxCellCount);
     }
     if (topology_.servers_per_rack == 0) {
       return make_error(ErrorCode::kInvalidArgument, "--servers-per-rack 0: expected at least 1");

@@ -28,15 +28,17 @@ class InitCommand : public Command {
       const std::string role = get_role_name(process.role);
       const std::string path = get_config_path(
           std::filesystem::path(output_directory_) / "hosts" / process.host, process);
-      entries.push_back({{"name", process.name},
-                         {"role", role},
-                         {"zone", process.zone},
-                         {"host", process.host},
-                         {"first_port", process.first_port},
-                         {"last_port", process.get_last_port()},
-                         {"fill_ports", process.get_fill_ports()},
-                         {"data_directory", process.data_directory},
-                         {"config", path}});
+      entries.push_back(
+          {{"name", process.name},
+           {"role", role},
+           {"zone", process.zone},
+           {"host", process.host},
+           {"cell", process.cell ? nlohmann::ordered_json(to_integer(*process.cell)) : nullptr},
+           {"first_port", process.first_port},
+           {"last_port", process.get_last_port()},
+           {"fill_ports", process.get_fill_ports()},
+           {"data_directory", process.data_directory},
+           {"config", path}});
       rows.push_back({process.name, role, process.zone,
                       fmt::format("{}-{}", process.first_port, process.get_last_port()), path});
     }

@@ -5,12 +5,12 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "client/cell_routes.h"
 #include "client/client_context.h"
 #include "client/client_timing.h"
 #include "client/library_attacher.h"
 #include "client/read_sessions.h"
 #include "client/route_cache.h"
-#include "client/route_directory.h"
 #include "client/shared_routes.h"
 #include "client/volume_handles.h"
 
@@ -35,12 +35,7 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void open_volume(const std::string& name,
                    Callback<std::shared_ptr<OpenVolume>> callback) override {
-    look_up_volume_route(name,
-                         [this, callback = std::move(callback)](const Result<proto::Route>& route) {
-                           if (!route) return callback(tl::unexpected(route.error()));
-                           route_cache_.store_route(*route);
-                           callback(open_route(*route));
-                         });
+    open_volume_in(name, kRootCell, std::move(callback));
   }
 
   void reopen_volume(const std::string& name, VolumeId volume,
@@ -53,11 +48,12 @@ class NativeClient final : public Client, public ReadSessionSource {
       if (const auto cached = open_cached_route(name, volume)) finish(cached);
     });
     reopen_timers_[number]->start(kRouteCacheDelay);
-    open_volume(name, [=, this](const Result<std::shared_ptr<OpenVolume>>& open) {
-      const bool is_unanswered = !open && is_retryable(open.error().code);
-      const auto cached = is_unanswered ? open_cached_route(name, volume) : nullptr;
-      finish(cached ? cached : open);
-    });
+    open_volume_in(name, get_cell(volume),
+                   [=, this](const Result<std::shared_ptr<OpenVolume>>& open) {
+                     const bool is_unanswered = !open && is_retryable(open.error().code);
+                     const auto cached = is_unanswered ? open_cached_route(name, volume) : nullptr;
+                     finish(cached ? cached : open);
+                   });
   }
 
   void change_attachments(const std::string& name, proto::AttachmentChange change,
@@ -105,7 +101,7 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
   void look_up_route(const std::string& name, RouteSource::RouteCallback callback) override {
-    context_.directory->look_up(name, std::move(callback));
+    context_.directory->look_up(name, kRootCell, std::move(callback));
   }
 
   std::shared_ptr<ReadSession> open_read_session(VolumeId volume) override {
@@ -146,12 +142,23 @@ class NativeClient final : public Client, public ReadSessionSource {
         .on_leader_silent = std::bind_front(&NativeClient::probe_primaries, this)};
     return options.shared_routes != nullptr
                ? options.shared_routes->create_source(runtime, options, std::move(handlers))
-               : std::make_unique<RouteDirectory>(runtime, options, std::move(handlers));
+               : std::make_unique<CellRoutes>(runtime, options, std::move(handlers));
   }
 
-  void look_up_volume_route(const std::string& name, RouteSource::RouteCallback callback) {
+  void open_volume_in(const std::string& name, CellId expected_cell,
+                      Callback<std::shared_ptr<OpenVolume>> callback) {
+    const auto open = [this, callback = std::move(callback)](const Result<proto::Route>& route) {
+      if (!route) return callback(tl::unexpected(route.error()));
+      route_cache_.store_route(*route);
+      callback(open_route(*route));
+    };
+    look_up_volume_route(name, open, expected_cell);
+  }
+
+  void look_up_volume_route(const std::string& name, RouteSource::RouteCallback callback,
+                            CellId expected_cell = kRootCell) {
     context_.directory->look_up(
-        name, [name, callback = std::move(callback)](Result<proto::Route> route) {
+        name, expected_cell, [name, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route || !route->has_snapshot()) return callback(std::move(route));
           callback(make_error(ErrorCode::kNotFound, "'{}' is a snapshot, expected a volume", name));
         });

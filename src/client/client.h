@@ -15,6 +15,7 @@
 #include "common/identifiers.h"
 #include "common/metrics.h"
 #include "common/result.h"
+#include "rpc/cell_addresses.h"
 #include "rpc/credentials.h"
 #include "runtime/runtime.h"
 
@@ -24,7 +25,11 @@ class SharedRateLimits;
 class SharedRoutes;
 
 struct ClientOptions {
+  // Of the root cell. Without `cells`, of any cell, which is then the only one that is used.
   std::vector<std::string> controller_addresses;
+  CellAddresses cells;
+  // Optional. Returns the current `cells`, when the client meets a cell that they lack.
+  std::function<Result<CellAddresses>()> reload_cells;
   Credential credential;
   std::string zone;  // Optional. Primaries are placed there where possible.
   // How long a request is held and retried before it fails with the retryable error kTimeout.

@@ -24,8 +24,13 @@ bool is_transmittable_name(const std::string& name) {
 
 }  // namespace
 
+Error make_unknown_volume_error(const std::string& name) {
+  return {ErrorCode::kNotFound, fmt::format("volume '{}' does not exist", name)};
+}
+
 RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers)
     : runtime_(runtime),
+      start_time_(runtime.get_time()),
       credential_(options.credential),
       zone_(options.zone),
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
@@ -58,7 +63,7 @@ void RouteDirectory::send_process_report() {
   connection_->send_to_standbys(FrameType::kProcessReport, process_report_);
 }
 
-void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
+void RouteDirectory::look_up(const std::string& name, AnswerCallback callback) {
   if (!is_transmittable_name(name)) {
     return callbacks_.push([callback = std::move(callback)] {
       callback(make_error(ErrorCode::kNotFound,
@@ -108,17 +113,12 @@ void RouteDirectory::report_stalled_volume(VolumeId volume) {
   send_timer_->start(Duration::zero());
 }
 
-void RouteDirectory::collect_metrics(MetricList& metrics) const {
-  add_metric(metrics, "buddy_client_controller_connected",
-             "1 while a controller leads and is reachable.", has_session());
-}
-
 void RouteDirectory::check_leader_silence() {
   const MonotonicTime now = runtime_.get_time();
   const MonotonicTime deadline = connection_->get_last_receive_time() + kLeaderSilenceTimeout;
   if (now < deadline) return silence_timer_->start(deadline - now);
   silence_timer_->start(kSilenceReportInterval);
-  handlers_.on_leader_silent();
+  if (has_subscriptions()) handlers_.on_leader_silent();
 }
 
 void RouteDirectory::expire_lookups() {
@@ -176,6 +176,7 @@ void RouteDirectory::refuse_answers(const proto::RouteUpdate& update) {
   }
   for (const std::string& name : update.unknown_names()) handle_answer(name, error);
   for (const std::string& name : update.denied_names()) handle_answer(name, error);
+  for (const auto& referral : update.referrals()) handle_answer(referral.name(), error);
   if (update.has_name_page() && is_page_requested_) handle_name_page(error);
 }
 
@@ -191,8 +192,11 @@ void RouteDirectory::handle_frame(Frame& frame) {
     route.set_cluster_id(update.cluster_id());
     handle_route(route);
   }
-  for (const std::string& name : update.unknown_names()) {
-    handle_answer(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
+  for (const std::string& name : update.unknown_names())
+    handle_answer(name, tl::unexpected(make_unknown_volume_error(name)));
+  for (const auto& referral : update.referrals()) {
+    handle_answer(referral.name(),
+                  referral.has_cell() ? Referral{CellId{referral.cell()}} : Referral{});
   }
   for (const std::string& name : update.denied_names())
     handle_answer(name,
@@ -222,7 +226,7 @@ void RouteDirectory::handle_route(const proto::Route& route) {
   mark_changed(volume);
 }
 
-void RouteDirectory::handle_answer(const std::string& name, const Result<proto::Route>& answer) {
+void RouteDirectory::handle_answer(const std::string& name, const Result<Answer>& answer) {
   if (expired_requests_.extract(name).empty()) finish_lookup(name, answer);
 }
 
@@ -236,17 +240,17 @@ void RouteDirectory::handle_name_page(const Result<proto::NamePage>& page) {
   if (page->names().empty()) finish_listing(std::move(names));
 }
 
-void RouteDirectory::finish_lookup(const std::string& name, const Result<proto::Route>& result) {
+void RouteDirectory::finish_lookup(const std::string& name, const Result<Answer>& result) {
   auto lookup = lookups_.extract(name);
   if (lookup.empty()) return;
   unsent_names_.erase(name);
-  for (RouteCallback& callback : lookup.mapped().later_callbacks) {
+  for (AnswerCallback& callback : lookup.mapped().later_callbacks) {
     const bool is_answer = result || result.error().code == ErrorCode::kNotFound ||
                            (result.error().code == ErrorCode::kUnauthenticated && has_session());
     is_answer ? look_up(name, std::move(callback))
               : lookup.mapped().callbacks.push_back(std::move(callback));
   }
-  for (RouteCallback& callback : lookup.mapped().callbacks) {
+  for (AnswerCallback& callback : lookup.mapped().callbacks) {
     callbacks_.push([callback = std::move(callback), result] { callback(result); });
   }
 }
@@ -322,9 +326,10 @@ Error RouteDirectory::make_lookup_error() const {
     return {error.code,
             "the controllers refuse this client; check its key_file and release: " + error.message};
   }
-  const std::string cause =
-      has_session() ? "the leader does not answer, or the name awaits the confirmation of a restore"
-                    : connection_->get_last_error().message;
+  const std::string cause = has_session()
+                                ? "the leader does not answer, or it holds names until its log is "
+                                  "verified or a restore is confirmed, which `buddy status` shows"
+                                : connection_->get_last_error().message;
   return {ErrorCode::kTimeout,
           fmt::format("no answer from a controller within {} s: {}", to_seconds(timeout_), cause)};
 }

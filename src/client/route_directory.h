@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include <absl/container/btree_set.h>
@@ -21,24 +22,42 @@ namespace buddy {
 // requests of one loop iteration share a message, and a new session repeats what is outstanding.
 // Every controller gets the subscriptions, so that a takeover needs no message from a client.
 // Without a leader, the standbys are asked for the routes whose subscription awaits one.
-class RouteDirectory final : public RouteSource {
+//
+// It serves one cell. The methods are those of RouteSource.
+class RouteDirectory {
  public:
+  using Handlers = RouteSource::Handlers;
+  using ListCallback = RouteSource::ListCallback;
+  // From the root, for a name that it does not have itself.
+  struct Referral {
+    std::optional<CellId> cell;  // Absent if any cell may have it.
+  };
+  using Answer = std::variant<proto::Route, Referral>;
+  using AnswerCallback = std::function<void(Result<Answer>)>;
+
   RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers);
 
-  void look_up(const std::string& name, RouteCallback callback) override;
-  void list_names(ListCallback callback) override;
-  void subscribe(VolumeId volume) override;
-  void unsubscribe(VolumeId volume) override;
-  void report_contested_volume(VolumeId volume) override;
-  void report_stalled_volume(VolumeId volume) override;
-  void collect_metrics(MetricList& metrics) const override;
+  void look_up(const std::string& name, AnswerCallback callback);
+  void list_names(ListCallback callback);
+  void subscribe(VolumeId volume);
+  void unsubscribe(VolumeId volume);
+  void report_contested_volume(VolumeId volume);
+  void report_stalled_volume(VolumeId volume);
+
+  bool has_session() const { return connection_->has_session(); }
+  bool has_subscriptions() const { return !subscriptions_.empty(); }
+  // Whether it has no leader, although it was created at least `duration` ago.
+  bool is_silent_for(Duration duration) const {
+    return !has_session() && runtime_.get_time() - start_time_ >= duration;
+  }
+  uint32_t get_cell_count() const { return connection_->get_cell_count(); }
 
  private:
   struct Lookup {
     MonotonicTime deadline;
-    std::vector<RouteCallback> callbacks;
+    std::vector<AnswerCallback> callbacks;
     // They came after the request was sent, so its answer may name a volume deleted before then.
-    std::vector<RouteCallback> later_callbacks;
+    std::vector<AnswerCallback> later_callbacks;
   };
   struct Listing {
     MonotonicTime deadline;
@@ -46,7 +65,6 @@ class RouteDirectory final : public RouteSource {
     std::vector<std::string> names;
   };
 
-  bool has_session() const { return connection_->has_session(); }
   void check_leader_silence();
   void expire_lookups();
   void send_subscriptions(Channel& channel);
@@ -59,9 +77,9 @@ class RouteDirectory final : public RouteSource {
   void handle_frame(Frame& frame);
   void handle_standby_frame(Frame& frame);
   void handle_route(const proto::Route& route);
-  void handle_answer(const std::string& name, const Result<proto::Route>& answer);
+  void handle_answer(const std::string& name, const Result<Answer>& answer);
   void handle_name_page(const Result<proto::NamePage>& page);
-  void finish_lookup(const std::string& name, const Result<proto::Route>& result);
+  void finish_lookup(const std::string& name, const Result<Answer>& result);
   void finish_listing(Result<std::vector<std::string>> result);
   void mark_changed(VolumeId volume);
   void send_requests();
@@ -70,6 +88,7 @@ class RouteDirectory final : public RouteSource {
   Error make_lookup_error() const;
 
   Runtime& runtime_;
+  const MonotonicTime start_time_;
   const Credential credential_;
   const std::string zone_;
   const Duration timeout_;
@@ -102,5 +121,7 @@ class RouteDirectory final : public RouteSource {
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<ControllerConnection> connection_;
 };
+
+Error make_unknown_volume_error(const std::string& name);
 
 }  // namespace buddy

@@ -21,7 +21,7 @@ class RouteSource {
     // For subscribed volumes. A route may be older than one that the subscriber knows.
     std::function<void(const proto::Route&)> on_route;
     std::function<void(VolumeId)> on_deleted;
-    // Optional. Runs twice a second while no leader can send routes.
+    // Optional. Runs twice a second while no leader can send routes of a subscribed volume.
     std::function<void()> on_leader_silent;
   };
   using RouteCallback = std::function<void(Result<proto::Route>)>;
@@ -30,7 +30,8 @@ class RouteSource {
   virtual ~RouteSource() = default;
 
   // The callbacks never run inside a call, and may destroy the source.
-  virtual void look_up(const std::string& name, RouteCallback callback) = 0;
+  // `expected_cell` is asked first, so the lookup needs no other cell if it has the name.
+  virtual void look_up(const std::string& name, CellId expected_cell, RouteCallback callback) = 0;
   virtual void list_names(ListCallback callback) = 0;
 
   // Also asks for the current route, so calling it again refreshes the route.

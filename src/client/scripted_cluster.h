@@ -79,6 +79,8 @@ class ScriptedController final : public ScriptedEndpoint {
   }
 
   std::map<std::string, proto::Route> routes;
+  std::map<std::string, proto::NameReferral> referrals;
+  uint32_t cell_count = 0;
   std::map<int, std::string> moved_disks;
   std::vector<proto::RouteRequest> requests;
 
@@ -87,6 +89,7 @@ class ScriptedController final : public ScriptedEndpoint {
     proto::Leadership leadership;
     leadership.set_is_leader(true);
     leadership.set_term(1);
+    leadership.set_cell_count(cell_count);
     channel.send_message(FrameType::kLeadership, leadership);
     timer_->start(1s);
   }
@@ -98,6 +101,8 @@ class ScriptedController final : public ScriptedEndpoint {
     for (const std::string& name : request.names()) {
       if (routes.contains(name)) {
         (*update.add_routes() = routes.at(name)).set_name(name);
+      } else if (referrals.contains(name)) {
+        (*update.add_referrals() = referrals.at(name)).set_name(name);
       } else {
         update.add_unknown_names(name);
       }

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <set>
 
-#include "client/route_directory.h"
+#include "client/cell_routes.h"
 
 namespace buddy {
 
@@ -49,7 +49,7 @@ class SharedRoutes::Multiplexer {
              .on_deleted = std::bind_front(&Multiplexer::handle_deletion, this),
              .on_leader_silent = std::bind_front(&Multiplexer::handle_leader_silence, this)}) {}
 
-  RouteDirectory& get_directory() { return directory_; }
+  CellRoutes& get_directory() { return directory_; }
 
   void add_subscriber(Subscriber& subscriber) {
     subscriptions_.try_emplace(&subscriber);
@@ -110,7 +110,7 @@ class SharedRoutes::Multiplexer {
   // The leader sends an address once per session, so later subscribers get it from here.
   std::map<DiskId, proto::DiskAddress> addresses_;
   std::map<Subscriber*, std::set<VolumeId>> subscriptions_;
-  RouteDirectory directory_;
+  CellRoutes directory_;
 };
 
 // Passes one client's calls to the shared thread. The client's callbacks stay on its own.
@@ -132,10 +132,10 @@ class SharedRoutes::Proxy final : public RouteSource {
     post_call(std::mem_fn(&Multiplexer::remove_subscriber));
   }
 
-  void look_up(const std::string& name, RouteCallback callback) override {
-    post_call([name, callback = store_callback(lookups_, std::move(callback))](
+  void look_up(const std::string& name, CellId expected_cell, RouteCallback callback) override {
+    post_call([name, expected_cell, callback = store_callback(lookups_, std::move(callback))](
                   Multiplexer& multiplexer, Subscriber&) {
-      multiplexer.get_directory().look_up(name, callback);
+      multiplexer.get_directory().look_up(name, expected_cell, callback);
     });
   }
 

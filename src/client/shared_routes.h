@@ -21,7 +21,7 @@ class SharedRoutes {
   ~SharedRoutes();
 
   // Call it on the thread of `client_runtime`. A session has one zone, so the clients of each
-  // `options.zone` share a RouteDirectory, which has the options of the first of them.
+  // `options.zone` share a CellRoutes, which has the options of the first of them.
   std::unique_ptr<RouteSource> create_source(Runtime& client_runtime, const ClientOptions& options,
                                              RouteSource::Handlers handlers);
   void collect_metrics(MetricList& metrics) const;

@@ -89,8 +89,8 @@ TEST_F(SharedRoutesTest, DestroyingSourceCancelsOnlyItsOwnCallbacks) {
   Outcome<proto::Route> cancelled_lookup;
   Outcome<proto::Route> lookup;
   Outcome<std::vector<std::string>> listing;
-  first.source->look_up("disk", cancelled_lookup.make_callback());
-  second.source->look_up("disk", lookup.make_callback());
+  first.source->look_up("disk", kRootCell, cancelled_lookup.make_callback());
+  second.source->look_up("disk", kRootCell, lookup.make_callback());
   second.source->list_names(listing.make_callback());
   first.source.reset();
   deliver_messages();

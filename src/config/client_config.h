@@ -14,11 +14,14 @@ namespace buddy {
 
 // How to reach a cluster: the [cluster] table, which is optional only for etcd.
 struct ClientConfig {
-  std::vector<std::string> controller_addresses;
+  CellAddresses cells;  // It includes kRootCell.
   std::string key_path;
   Credential credential;
   std::string zone;  // Where a client runs. Optional.
 };
+
+// Returns kRootCell if the key is absent.
+CellId read_cell(ConfigTable& table, const std::string& key);
 
 // Also loads the key file, which must grant `required_right`.
 ClientConfig read_client_config(ConfigTable& root, std::optional<Right> required_right);
@@ -28,5 +31,9 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path);
 // Fails for a key that may send no administrative request.
 Result<ClientConfig> load_admin_config(const std::filesystem::path& path);
 Result<ClientOptions> load_client_options(const std::filesystem::path& path);
+
+// Sets what `config`, which was read from `path`, says about the cells, the key and the zone.
+void apply_client_config(const ClientConfig& config, const std::filesystem::path& path,
+                         ClientOptions& options);
 
 }  // namespace buddy

@@ -178,6 +178,23 @@ void ConfigTable::read_count(const std::string& key, uint32_t& value, uint32_t m
   }
 }
 
+void ConfigTable::read_counts(const std::string& key, std::vector<uint32_t>& values,
+                              uint32_t maximum) {
+  const toml::node* node = section_->consume_node(key);
+  if (node == nullptr) return;
+  const auto is_valid = [&](const toml::node& element) {
+    const auto number = element.value_exact<int64_t>();
+    return number && *number >= 0 && *number <= maximum;
+  };
+  const toml::array* array = node->as_array();
+  if (array == nullptr || array->empty() || !std::ranges::all_of(*array, is_valid)) {
+    return reject(key, fmt::format("expected a non-empty list of integers from 0 to {}, found {}",
+                                   maximum, format_literal(*node)));
+  }
+  values.clear();
+  for (const toml::node& element : *array) values.push_back(element.value_or(0U));
+}
+
 void ConfigTable::read_scalar(const std::string& key,
                               const std::function<Result<>(const std::string&)>& parse) {
   const toml::node* node = section_->consume_node(key);

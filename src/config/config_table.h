@@ -34,6 +34,7 @@ class ConfigTable {
   void read(const std::string& key, bool& value);
   void read(const std::string& key, std::vector<std::string>& values);
   void read_count(const std::string& key, uint32_t& value, uint32_t minimum, uint32_t maximum);
+  void read_counts(const std::string& key, std::vector<uint32_t>& values, uint32_t maximum);
   void read_size(const std::string& key, uint64_t& size_bytes);
   void read_duration(const std::string& key, Duration& duration);
   // 1 to 128 letters, digits, '.', '_' and '-', so that it is also a safe file name.

@@ -94,6 +94,13 @@ std::string select_gateway_address(const std::vector<std::string>& listen_addres
   return select_advertised_address(listen_addresses.front(), join_address(get_machine_name(), 0));
 }
 
+CellId read_own_cell(ConfigTable& table, const ClientConfig& cluster) {
+  const CellId cell = read_cell(table, "cell");
+  if (cluster.cells.contains(cell)) return cell;
+  table.reject("cell", fmt::format("no [[cluster.cell]] has the number {}", cell));
+  return kRootCell;
+}
+
 TlsFiles read_tls_files(ConfigTable& table) {
   std::string directory;
   table.require({"tls_directory"});
@@ -262,6 +269,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     table.read_address("metrics_address", config.metrics_address);
     table.read_path("data_directory", config.data_directory);
     config.cluster = read_client_config(root, Right::kActAsServer);
+    config.cell = read_own_cell(table, config.cluster);
     const Principal principal = config.cluster.credential.get_key()->principal;
     if (const Result<> result = check_server_name(principal, config.name); !result)
       table.reject("name", result.error().message);
@@ -286,13 +294,19 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
     config.etcd.tls = read_tls_files(table);
 
     const ClientConfig cluster = read_client_config(root, Right::kActAsController);
-    const auto& addresses = cluster.controller_addresses;
+    options.cell = read_own_cell(table, cluster);
+    options.cell_count = to_integer(cluster.cells.rbegin()->first) + 1;
+    if (options.cell != kRootCell) options.root_addresses = cluster.cells.at(kRootCell);
+    const auto& addresses = cluster.cells.at(options.cell);
     options.credential = cluster.credential;
     options.controller_addresses = addresses;
     options.dashboard_address = select_advertised_address(config.dashboard_address, address);
     options.index = std::ranges::find(addresses, address) - addresses.begin();
     if (options.index == addresses.size()) {
-      table.reject("address", fmt::format("'{}' is not listed in cluster.controllers", address));
+      table.reject("address", fmt::format("'{}' is not listed in {}", address,
+                                          options.cell == kRootCell
+                                              ? "cluster.controllers"
+                                              : "the controllers of its [[cluster.cell]]"));
     }
     ConfigTable settings = root.get_table("settings");
     options.initial_settings = read_settings(settings);
@@ -307,9 +321,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
     }
     table.read_address("metrics_address", config.metrics_address);
     const ClientConfig cluster = read_client_config(root, std::nullopt);
-    config.options.client.controller_addresses = cluster.controller_addresses;
-    config.options.client.credential = cluster.credential;
-    config.options.client.zone = cluster.zone;
+    apply_client_config(cluster, path, config.options.client);
     std::string name;
     table.read_name("name", name);
     config.options.client.gateway_name = name.empty() ? get_machine_name() : name;
@@ -382,7 +394,7 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                      .listen_address = join_address(config.listen_host, port),
                      .fill_address = join_address(address.host, port + 1),
                      .fill_listen_address = join_address(config.listen_host, port + 1),
-                     .controller_addresses = config.cluster.controller_addresses,
+                     .controller_addresses = config.cluster.cells.at(config.cell),
                      .credential = config.cluster.credential,
                      .store_path = get_store_path(config, index),
                      .mount_point = find_mount_point(config.data_directory),

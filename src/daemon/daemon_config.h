@@ -29,6 +29,7 @@ struct DaemonConfig {
 
 struct ServerConfig : DaemonConfig {
   ClientConfig cluster;
+  CellId cell = kRootCell;
   std::string name;
   std::string zone;
   std::string rack;

@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/cluster/rack_cells.h"
 #include "cli/cluster/rename_check.h"
 #include "daemon/daemon_config.h"
 #include "etcd/launcher/tls_files.h"
@@ -30,6 +31,10 @@ class TomlWriter {
     if (!value.empty()) add_literal(key, quote_toml(value));
   }
 
+  void add_cell(std::string_view key, CellId cell) {
+    add_literal(key, fmt::to_string(to_integer(cell)));
+  }
+
   void add_addresses(std::string_view key,
                      const std::vector<const ProcessSpecification*>& processes) {
     std::vector<std::string> literals(processes.size());
@@ -52,16 +57,24 @@ class TomlWriter {
   std::string text_{kGeneratedHeader};
 };
 
-void add_cluster_table(TomlWriter& writer, const Topology& topology, const std::string& key_file) {
+void add_cluster_table(TomlWriter& writer, const Topology& topology, const std::string& key_file,
+                       const std::string& zone = "") {
   writer.begin_table("[cluster]");
-  writer.add_addresses("controllers", topology.get_processes(Role::kController));
+  writer.add_addresses("controllers", topology.get_processes(Role::kController, kRootCell));
   writer.add_string("key_file", key_file);
+  writer.add_string("zone", zone);
+  for (uint32_t number = 1; number < topology.cell_count; ++number) {
+    const auto cell = static_cast<CellId>(number);
+    writer.begin_table("[[cluster.cell]]");
+    writer.add_cell("number", cell);
+    writer.add_addresses("controllers", topology.get_processes(Role::kController, cell));
+  }
 }
 
 void add_control_keys(TomlWriter& writer, const Topology& topology,
                       const ProcessSpecification& process) {
   writer.add_string("tls_directory", fmt::format("../{}", kTlsDirectory));
-  auto members = topology.get_processes(Role::kEtcd);
+  auto members = topology.get_processes(Role::kEtcd, process.cell.value_or(kRootCell));
   if (process.role == Role::kEtcd) {
     for (const ProcessSpecification* member : members) {
       writer.begin_table("[[etcd.member]]");
@@ -117,6 +130,31 @@ Result<std::vector<fs::path>> list_previous_configs(const Topology& topology,
     }
   }
   return paths;
+}
+
+// A cluster of one cell has no kRackCellsFile, and its servers' files name its racks.
+Result<RackCells> find_previous_racks(const fs::path& output_directory) {
+  if (fs::exists(output_directory / kRackCellsFile))
+    return read_rack_cells(output_directory / kRackCellsFile);
+  RackCells racks;
+  std::error_code error;
+  for (const fs::path& host : fs::directory_iterator(output_directory / kHostsDirectory, error)) {
+    for (const fs::path& path :
+         fs::directory_iterator(host / get_role_name(Role::kServer), error)) {
+      const Result<bool> is_generated = is_generated_config(path);
+      RETURN_IF_ERROR(is_generated);
+      if (!*is_generated) continue;
+      Result<ConfigTable> root = ConfigTable::load_file(path);
+      RETURN_IF_ERROR(root);
+      ConfigTable table = root->get_table(get_role_name(Role::kServer));
+      std::string zone;
+      std::string rack;
+      table.read("zone", zone);
+      table.read("rack", rack);
+      racks.emplace(format_rack(zone, rack), read_cell(table, "cell"));
+    }
+  }
+  return racks;
 }
 
 Result<> remove_generated_configs(const fs::path& directory) {
@@ -195,9 +233,10 @@ fs::path get_config_path(const fs::path& config_directory, const ProcessSpecific
 Result<> write_process_config(const Topology& topology, const ProcessSpecification& process,
                               const fs::path& config_directory) {
   const Role role = process.role;
+  const CellId cell = process.cell.value_or(kRootCell);
   TomlWriter writer;
-  add_cluster_table(writer, topology, ".." / get_key_path(topology, process));
-  if (role == Role::kGateway) writer.add_string("zone", process.zone);
+  add_cluster_table(writer, topology, ".." / get_key_path(topology, process),
+                    role == Role::kGateway ? process.zone : "");
 
   writer.begin_table(fmt::format("[{}]", get_role_name(role)));
   writer.add_string("name", process.name);
@@ -208,6 +247,7 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
   }
   if (role == Role::kServer || role == Role::kController) {
     writer.add_string("address", process.get_address());
+    if (cell != kRootCell) writer.add_cell("cell", cell);
   }
   writer.add_string("metrics_address", process.get_metrics_address());
   writer.add_string("dashboard_address", process.get_dashboard_address());
@@ -243,11 +283,13 @@ Result<> write_prometheus_targets(const Topology& topology, const fs::path& path
                        {{"instance", process.name},
                         {"role", get_role_name(process.role)},
                         {"process_zone", process.zone}}}});
+    if (topology.cell_count > 1 && process.cell)
+      groups.back()["labels"]["cell"] = fmt::to_string(to_integer(*process.cell));
   }
   return replace_public_file(path, groups.dump(2) + "\n");
 }
 
-Result<> write_deployment(const Topology& topology, const fs::path& output_directory,
+Result<> write_deployment(Topology& topology, const fs::path& output_directory,
                           bool may_self_attach) {
   const fs::path credentials = output_directory / kCredentialsDirectory;
   const fs::path hosts = output_directory / kHostsDirectory;
@@ -261,6 +303,9 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
   const Result<std::vector<fs::path>> previous_configs = list_previous_configs(topology, hosts);
   RETURN_IF_ERROR(previous_configs);
   RETURN_IF_ERROR(check_no_process_renamed(topology, *previous_configs));
+  Result<RackCells> racks = find_previous_racks(output_directory);
+  RETURN_IF_ERROR(racks);
+  RETURN_IF_ERROR(assign_racks(topology, *racks));
   if (!fs::exists(output_directory)) {
     RETURN_IF_ERROR(create_private_directory(output_directory));
     // Lets Prometheus reach its targets file. Every other file is private by itself.
@@ -273,6 +318,8 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
   for (const ProcessSpecification& process : topology.processes) {
     RETURN_IF_ERROR(issue_process_key(topology, process, credentials, may_self_attach));
   }
+  if (topology.cell_count > 1)
+    RETURN_IF_ERROR(write_rack_cells(output_directory / kRackCellsFile, *racks));
   RETURN_IF_ERROR(create_private_directory(hosts));
   for (const fs::directory_entry& entry : fs::directory_iterator(hosts)) {
     if (entry.is_directory()) RETURN_IF_ERROR(remove_generated_files(entry.path()));

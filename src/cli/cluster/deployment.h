@@ -32,11 +32,12 @@ Result<> write_inventory(const Topology& topology, const std::filesystem::path& 
 // Lists every metrics endpoint for Prometheus's file-based discovery.
 Result<> write_prometheus_targets(const Topology& topology, const std::filesystem::path& path);
 
-// Writes credentials/ unless it exists, then replaces cluster.toml, servers.txt,
-// prometheus_targets.json and hosts/HOST, a configuration directory with only the keys that the
-// host's processes need. It deletes only files that it has generated. Fails without a change if
-// check_no_process_renamed does. `may_self_attach` is as for issue_process_key.
-Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory,
+// Assigns the racks of `topology` to cells. Writes credentials/ unless it exists, then replaces
+// cluster.toml, servers.txt, cells.txt, prometheus_targets.json and hosts/HOST, a configuration
+// directory with only the keys that the host's processes need. It deletes only files that it has
+// generated. Fails without a change if check_no_process_renamed or assign_racks does.
+// `may_self_attach` is as for issue_process_key.
+Result<> write_deployment(Topology& topology, const std::filesystem::path& output_directory,
                           bool may_self_attach);
 
 }  // namespace buddy

@@ -16,7 +16,8 @@ KeyRole get_key_role(Role role) {
 
 ProcessSpecification get_key_owner(const Topology& topology, const ProcessSpecification& process) {
   if (process.role != Role::kEtcd) return process;
-  const auto controllers = topology.get_processes(Role::kController);
+  const auto controllers =
+      topology.get_processes(Role::kController, process.cell.value_or(kRootCell));
   return **std::ranges::find(controllers, process.host, &ProcessSpecification::host);
 }
 

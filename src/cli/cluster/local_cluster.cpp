@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cli/cluster/deployment.h"
+#include "cli/cluster/rack_cells.h"
 #include "common/quantities.h"
 #include "common/suggestion.h"
 #include "daemon/background_process.h"
@@ -39,8 +40,13 @@ Result<Topology> load_local_topology(const fs::path& path) {
   auto topology = load_topology(path, /*are_servers_independent=*/true);
   RETURN_IF_ERROR(topology);
   for (ProcessSpecification& process : topology->processes) {
-    if (process.role == Role::kServer) process.tuning.emplace("allow_overcommit", "true");
+    if (process.role != Role::kServer) continue;
+    process.tuning.emplace("allow_overcommit", "true");
+    // The file itself is the record of the racks' cells.
+    process.cell = process.cell.value_or(kRootCell);
   }
+  RackCells racks;
+  RETURN_IF_ERROR(assign_racks(*topology, racks));
   return topology;
 }
 
@@ -89,12 +95,13 @@ Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
   }
   auto text = is_new ? format_local_topology(options) : read_file(topology_path);
   RETURN_IF_ERROR(text);
+  uint32_t previous_cell_count = 0;
   if (!is_new) {
-    auto added_text = load_local_topology(topology_path).and_then([&](const Topology& topology) {
-      return format_added_servers(topology, options);
+    text = load_local_topology(topology_path).and_then([&](const Topology& topology) {
+      previous_cell_count = topology.cell_count;
+      return extend_local_topology(*text, topology, options);
     });
-    RETURN_IF_ERROR(added_text);
-    *text += *added_text;
+    RETURN_IF_ERROR(text);
   }
   const fs::path staged_path = topology_path.string() + ".new";
   auto topology = validate_topology(staged_path, *text);
@@ -103,11 +110,19 @@ Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
   LocalCluster cluster(fs::canonical(directory), std::move(*topology));
   for (const ProcessSpecification& process : cluster.topology_.processes) {
     RETURN_IF_ERROR(create_private_directory(cluster.get_data_directory(process)));
-    if (!is_new || process.role != Role::kEtcd) continue;
+    if (process.role != Role::kEtcd ||
+        to_integer(process.cell.value_or(kRootCell)) < previous_cell_count)
+      continue;
     RETURN_IF_ERROR(authorize_etcd_bootstrap(cluster.get_data_directory(process)));
   }
   fs::rename(staged_path, topology_path);
   RETURN_IF_ERROR(cluster.write_shared_files());
+  // A running process reads its file again when it meets a new cell.
+  for (const ProcessSpecification& process : cluster.topology_.processes) {
+    if (previous_cell_count == cluster.topology_.cell_count || !cluster.get_pid(process)) continue;
+    RETURN_IF_ERROR(
+        write_process_config(cluster.topology_, process, cluster.get_config_directory()));
+  }
   return cluster;
 }
 

@@ -27,7 +27,7 @@ class LocalCluster {
   using ProcessList = std::vector<const ProcessSpecification*>;
 
   static Result<LocalCluster> open(const std::filesystem::path& directory);
-  // Creates the cluster's files if they are absent, or adds servers up to options.server_count.
+  // Creates the cluster's files if they are absent, or adds servers and cells as `options` say.
   static Result<LocalCluster> open_or_create(const std::filesystem::path& directory,
                                              const LocalTopologyOptions& options);
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// Writes the topology file of a cluster on one machine: three zones, each with a controller.
+// Writes the topology file of a cluster on one machine: three zones, each with a controller for
+// every cell.
 //
 // Each cluster gets its own random address in 127.0.0.0/8. Its ports therefore stay free while it
 // is down, and clusters that start at the same time need no coordination. With network namespaces,
@@ -15,10 +16,9 @@
 
 namespace buddy {
 
-inline constexpr uint32_t kDefaultLocalServerCount = 9;
-
 struct LocalTopologyOptions {
-  std::optional<uint32_t> server_count;
+  std::optional<uint32_t> server_count;  // Of all cells together.
+  std::optional<uint32_t> cell_count;
   uint32_t servers_per_rack = 20;
   std::string network_namespace_directory;
   // "ROLE.KEY=VALUE" for a daemon's key, or "settings.KEY=VALUE". Later ones take precedence.
@@ -28,8 +28,8 @@ struct LocalTopologyOptions {
 // Returns the text of a topology file.
 Result<std::string> format_local_topology(const LocalTopologyOptions& options);
 
-// Returns the entries to append to the file of `topology` so that it has options.server_count.
-Result<std::string> format_added_servers(const Topology& topology,
-                                         const LocalTopologyOptions& options);
+// Returns `text`, the file of `topology`, with the entries that the counts of `options` need.
+Result<std::string> extend_local_topology(std::string text, const Topology& topology,
+                                          const LocalTopologyOptions& options);
 
 }  // namespace buddy

@@ -9,6 +9,7 @@
 
 #include "admin/cluster_settings.h"
 #include "daemon/daemon_config.h"
+#include "rpc/validation.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -27,12 +28,15 @@ const RoleTraits& get_traits(Role role) {
 }
 
 constexpr uint32_t kMaxServersPerEntry = 1000;
+// The ports of the cells other than 0. Each further entry on one host begins a range later.
+constexpr uint32_t kDefaultCellPort = 17000;
+constexpr uint32_t kCellPortRangeSize = 2000;
 constexpr const char* kDefaultGatewaySocket = "unix:/run/buddy/nbd.sock";
 
 // The keys that the topology interprets itself. All others go to the daemon.
 const std::set<std::string_view> kTopologyKeys = {
-    "name",  "host", "zone",           "rack",         "port",
-    "count", "etcd", "data_directory", "metrics_host", "dashboard_host"};
+    "name",           "host",         "zone",           "rack", "port",  "count",    "etcd",
+    "data_directory", "metrics_host", "dashboard_host", "cell", "cells", "cell_port"};
 
 void read_shared_keys(ConfigTable& table, ProcessSpecification& process) {
   table.read("data_directory", process.data_directory);
@@ -103,11 +107,12 @@ class TopologyReader {
   Result<Topology> read_topology() {
     root_.read("independent_servers", are_servers_independent_);
     read_defaults();
-    for (ConfigTable& entry : root_.get_tables("controller")) read_controller(entry);
+    root_.read_count("cell_count", topology_.cell_count, 1, kMaxCellCount);
+    read_controllers();
     for (ConfigTable& entry : root_.get_tables("server")) read_servers(entry);
     for (ConfigTable& entry : root_.get_tables("gateway")) read_gateway(entry);
     for (ProcessSpecification& process : topology_.processes) {
-      if (process.role != Role::kEtcd) continue;
+      if (process.role != Role::kEtcd || process.has_metrics_port) continue;
       const uint32_t port = process.get_last_port() + 1;
       process.has_metrics_port =
           port <= kMaxPort && !hosts_[process.host].port_owners.contains(port);
@@ -118,11 +123,6 @@ class TopologyReader {
     read_settings(settings);
     topology_.settings = settings.get_literals();
     root_.read_path("network_namespace_directory", topology_.network_namespace_directory);
-    if (controller_count_ % 2 == 0) {
-      root_.reject("controller", fmt::format("found {} [[controller]] entries, expected an odd "
-                                             "number, normally 3",
-                                             controller_count_));
-    }
     if (const size_t count = topology_.get_processes(Role::kServer).size(); count < 2) {
       root_.reject("server", fmt::format("found {} servers, but a volume needs 2", count));
     } else if (physical_hosts_.size() < 2) {
@@ -143,6 +143,23 @@ class TopologyReader {
     std::map<Role, uint32_t> process_counts;
     std::set<std::filesystem::path> data_directories;
     std::map<std::string, std::string> socket_owners;
+    uint32_t control_entry_count = 0;
+  };
+
+  struct ControlEntry {
+    ConfigTable table;
+    ConfigTable etcd_table;
+    ProcessSpecification controller;
+    std::vector<uint32_t> cells;  // As listed.
+    uint32_t cell_port = 0;
+    bool is_used = false;
+
+    // The position of `cell` among the entry's cells other than 0.
+    uint32_t get_port_index(uint32_t cell) const {
+      if (cells.empty()) return cell - 1;
+      return static_cast<uint32_t>(std::count_if(cells.begin(), std::ranges::find(cells, cell),
+                                                 [](uint32_t other) { return other != 0; }));
+    }
   };
 
   void read_defaults() {
@@ -160,29 +177,79 @@ class TopologyReader {
     }
   }
 
-  // A [[controller]] entry describes a controller and the etcd member beside it.
-  void read_controller(ConfigTable& entry) {
-    ++controller_count_;
-    ProcessSpecification controller = defaults_[Role::kController];
-    entry.require({"zone"});
-    read_location(entry, controller);
-    controller.name = fmt::format("controller-{}", controller_count_);
-    add_process(entry, controller);
+  // A [[controller]] entry describes a controller and the etcd member beside it, for each of its
+  // cells. Without the key `cells`, those are the cells that no entry lists.
+  void read_controllers() {
+    std::vector<ControlEntry> entries;
+    std::set<uint32_t> listed_cells;
+    for (ConfigTable& table : root_.get_tables("controller")) {
+      const ControlEntry& entry = entries.emplace_back(read_control_entry(table));
+      listed_cells.insert(entry.cells.begin(), entry.cells.end());
+    }
+    for (uint32_t cell = 0; cell < topology_.cell_count; ++cell) {
+      uint32_t count = 0;
+      for (ControlEntry& entry : entries) {
+        const bool is_member = entry.cells.empty() ? !listed_cells.contains(cell)
+                                                   : std::ranges::count(entry.cells, cell) > 0;
+        if (is_member) add_control_processes(entry, cell, ++count);
+      }
+      if (count % 2 == 1) continue;
+      root_.reject(
+          "controller",
+          fmt::format("found {} [[controller]] entries{}, expected an odd number, "
+                      "normally 3",
+                      count, topology_.cell_count > 1 ? fmt::format(" for cell {}", cell) : ""));
+    }
+    for (ControlEntry& entry : entries) {
+      if (!entry.is_used) entry.table.reject("cells", "other entries list every cell");
+    }
+  }
 
+  ControlEntry read_control_entry(ConfigTable& table) {
+    ControlEntry entry{table, table.get_table("etcd"), defaults_[Role::kController]};
+    table.require({"zone"});
+    read_location(table, entry.controller);
+    table.read_counts("cells", entry.cells, topology_.cell_count - 1);
+    entry.cell_port =
+        kDefaultCellPort + kCellPortRangeSize * hosts_[entry.controller.host].control_entry_count++;
+    table.read_count("cell_port", entry.cell_port, 1, kMaxPort);
+    table.ignore({"name", "port"});
+    entry.etcd_table.ignore({"name", "port"});
+    return entry;
+  }
+
+  // `number` counts the cell's entries.
+  void add_control_processes(ControlEntry& entry, uint32_t cell, uint32_t number) {
+    entry.is_used = true;
+    ProcessSpecification controller = entry.controller;
+    controller.name = fmt::format("controller-{}", number);
+    controller.cell = static_cast<CellId>(cell);
     ProcessSpecification member = defaults_[Role::kEtcd];
-    member.name = fmt::format("etcd-{}", controller_count_);
-    member.has_metrics_port = false;
+    member.name = fmt::format("etcd-{}", number);
+    member.cell = controller.cell;
+    member.has_metrics_port = cell != 0;
     member.host = controller.host;
     member.zone = controller.zone;
     member.rack = controller.rack;
-    ConfigTable table = entry.get_table("etcd");
-    add_process(table, member);
+    if (cell != 0) {
+      controller.first_port =
+          entry.cell_port +
+          entry.get_port_index(cell) * (controller.get_port_count() + member.get_port_count());
+      member.first_port = controller.get_last_port() + 1;
+    }
+    add_process(entry.table, controller);
+    add_process(entry.etcd_table, member);
   }
 
   void read_servers(ConfigTable& entry) {
     ProcessSpecification server = defaults_[Role::kServer];
     entry.require({"zone", "rack"});
     read_location(entry, server);
+    if (entry.contains("cell") || topology_.cell_count == 1) {
+      uint32_t cell = 0;
+      entry.read_count("cell", cell, 0, topology_.cell_count - 1);
+      server.cell = static_cast<CellId>(cell);
+    }
     uint32_t count = 1;
     entry.read_count("count", count, 1, kMaxServersPerEntry);
     if (count > 1 && entry.contains("name")) entry.reject("name", "not allowed with count above 1");
@@ -208,7 +275,12 @@ class TopologyReader {
     HostState& host = hosts_[process.host];
     const uint32_t number = ++host.process_counts[process.role];
     read_role_keys(entry, process);
+    // The control processes of the further cells get their names and ports from their entry's.
+    const bool is_derived = process.first_port != 0;
     entry.read_name("name", process.name);
+    if (is_derived) process.name += fmt::format("-cell-{}", process.cell.value_or(kRootCell));
+    if (const Result<> result = validate_name("name", process.name); !result && is_derived)
+      entry.reject("name", result.error().message);
     process.has_default_name = !entry.contains("name");
     if (!names_.insert(process.name).second) {
       entry.reject("name", fmt::format("two processes are named '{}'", process.name));
@@ -233,7 +305,8 @@ class TopologyReader {
     check_spelling(entry, "zone", process.zone);
     check_spelling(entry, "rack", process.rack, /*scope=*/process.zone);
     check_spelling(entry, "name", process.name);
-    assign_ports(entry, process, index_in_entry);
+    if (!is_derived) assign_ports(entry, process, index_in_entry);
+    reserve_ports(entry, process, is_derived ? "cell_port" : "port");
     for (const std::string& address : process.listen_addresses) {
       reserve_listen_address(entry, process, address);
     }
@@ -276,16 +349,20 @@ class TopologyReader {
             .first->second;
     if (index_in_entry == 0) entry.read_count("port", next_port, 1, kMaxPort);
     process.first_port = next_port;
-    for (; next_port <= process.get_last_port(); ++next_port) {
-      const auto [owner, is_free] = host.port_owners.emplace(next_port, process.name);
+    next_port = process.get_last_port() + 1;
+  }
+
+  void reserve_ports(ConfigTable& entry, const ProcessSpecification& process, const char* key) {
+    for (uint32_t port = process.first_port; port <= process.get_last_port(); ++port) {
+      const auto [owner, is_free] = hosts_[process.host].port_owners.emplace(port, process.name);
       if (!is_free) {
-        entry.reject("port", fmt::format("{} and {} both use port {} on {}", owner->second,
-                                         process.name, next_port, process.host));
+        entry.reject(key, fmt::format("{} and {} both use port {} on {}", owner->second,
+                                      process.name, port, process.host));
       }
     }
     if (process.get_last_port() > kMaxPort) {
-      entry.reject("port", fmt::format("{} needs ports up to {}, above {}", process.name,
-                                       process.get_last_port(), kMaxPort));
+      entry.reject(key, fmt::format("{} needs ports up to {}, above {}", process.name,
+                                    process.get_last_port(), kMaxPort));
     }
   }
 
@@ -298,7 +375,6 @@ class TopologyReader {
   std::set<std::string> names_;
   // By key, scope and lower-case value.
   std::map<std::array<std::string, 3>, std::string> spellings_;
-  uint32_t controller_count_ = 0;
 };
 
 }  // namespace
@@ -346,6 +422,12 @@ std::vector<const ProcessSpecification*> Topology::get_processes(Role role) cons
   for (const auto& process : processes) {
     if (process.role == role) selected.push_back(&process);
   }
+  return selected;
+}
+
+std::vector<const ProcessSpecification*> Topology::get_processes(Role role, CellId cell) const {
+  std::vector<const ProcessSpecification*> selected = get_processes(role);
+  std::erase_if(selected, [&](const auto* process) { return process->cell != cell; });
   return selected;
 }
 

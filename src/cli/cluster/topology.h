@@ -4,9 +4,11 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/identifiers.h"
 #include "common/result.h"
 
 namespace buddy {
@@ -23,6 +25,8 @@ struct ProcessSpecification {
   std::string zone;
   std::string rack;
   std::string host;
+  // Absent for a gateway, and for a server until its entry or assign_racks gives it one.
+  std::optional<CellId> cell;
   // The process uses get_port_count() consecutive ports:
   //   server:     data and fill for each loop, then metrics
   //   controller: control, dashboard, metrics
@@ -54,15 +58,18 @@ struct ProcessSpecification {
 struct Topology {
   // Ordered by role, which is also the order to start them in.
   std::vector<ProcessSpecification> processes;
+  uint32_t cell_count = 1;
   // The [settings] of a new cluster, in TOML syntax.
   std::map<std::string, std::string> settings;
   // For local clusters. If set, each process runs in the network namespace DIRECTORY/<host>.
   std::string network_namespace_directory;
 
   std::vector<const ProcessSpecification*> get_processes(Role role) const;
+  std::vector<const ProcessSpecification*> get_processes(Role role, CellId cell) const;
 };
 
-// Assigns the names and ports that the file omits. Appending an entry never changes earlier ones.
+// Assigns the names and ports that the file omits. Appending an entry or raising cell_count never
+// changes earlier processes.
 // `are_servers_independent` is the default of the file's key independent_servers.
 Result<Topology> load_topology(const std::filesystem::path& path,
                                bool are_servers_independent = false);

@@ -112,8 +112,8 @@ TEST_F(TopologyTest, LocalTopologyGrowsWithoutChangingExistingServers) {
       .server_count = 2, .servers_per_rack = 1, .network_namespace_directory = "/run/netns"};
   const std::string text = format_local_topology(options).value();
   options.server_count = 4;
-  const std::string added_text = format_added_servers(load_text(text).value(), options).value();
-  EXPECT_THAT(describe_servers(load_text(text + added_text)),
+  const auto extended_text = extend_local_topology(text, load_text(text).value(), options);
+  EXPECT_THAT(describe_servers(load_text(extended_text.value())),
               ElementsAre("server-1 rack-1-1 10.1.1.1:7100 ../../data/server-1",
                           "server-2 rack-2-1 10.2.1.1:7100 ../../data/server-2",
                           "server-3 rack-3-1 10.3.1.1:7100 ../../data/server-3",

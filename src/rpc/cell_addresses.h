@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/result.h"
+
+namespace buddy {
+
+// The addresses of each cell's controllers.
+using CellAddresses = std::map<CellId, std::vector<std::string>>;
+
+// The cells of a configuration file, and those below `announced_cell_count`, which is from the
+// root's leader. The file may be outdated, and then nobody must take its cells for the cluster.
+inline std::vector<CellId> list_cluster_cells(const CellAddresses& addresses,
+                                              uint32_t announced_cell_count) {
+  std::vector<CellId> cells;
+  for (uint32_t number = 0; number < kMaxCellCount; ++number) {
+    if (number < announced_cell_count || addresses.contains(CellId{number}))
+      cells.push_back(CellId{number});
+  }
+  return cells;
+}
+
+inline Error make_unlisted_cell_error(CellId cell) {
+  return {ErrorCode::kFailedPrecondition,
+          fmt::format("the configuration file has no [[cluster.cell]] with the number {}: replace "
+                      "it with the current one from `buddy init`",
+                      cell)};
+}
+
+}  // namespace buddy
