@@ -76,7 +76,7 @@ These lay outside the model, in what I had taken for plumbing.
 | A guest behind `qemu-nbd` wrote as a new client after `systemctl restart` | The model's relays forward bytes, but this one sends its own `DISC`. The test had used `SIGKILL` | A known re-exporter's `DISC` is a break. Distrusting every unidentified `DISC` would lock a name at the second run of any script. Over TCP it remains an assumption |
 | A reader continued after a rollback, if an `unlock` had preceded that | The gateway learns of an `unlock` only at the next open | An `unlock` voids an obsolete marker only if it provably followed the change. The cost is a second `unlock` in the other order |
 | `attach --name vm1 --replace TYPO` printed the old URI | The check for a repetition compared two null pointers | Both names must exist, or have ended lately |
-| A guest with paths to two gateways wrote to a re-created volume | Markers are local to a gateway | None: it is now a stated assumption. 0.3.0 caught this with the deleted volumes' clients in the control log, which a restore lost and which refused new clients until an operator cleared it |
+| A guest with paths to two gateways wrote to a re-created volume | Markers are local to a gateway | At first a stated assumption, which was a step back from 0.3.0. See [name-inheritance.md](name-inheritance.md) |
 | A relayed writer hung after the upgrade if a direct reader had been open | The reader became an attachment, which forbids a resume | A process whose export was read-only is not converted |
 | The first fix for tags admitted a relayed second client | I had exempted unidentified peers, since one may be the tag's own process | Only a process that this release identifies gets the marker, which then refuses all others |
 | `qemu-img info` on an endpoint fenced the program that used it | A3's one connection was enforced only inside a gateway | The primary applies it between the library and other clients |

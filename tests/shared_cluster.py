@@ -24,6 +24,7 @@ def delete_volumes(cluster):
         name = volume["name"]
         for snapshot in cluster.run_json("snapshot", "list", name):
             cluster.run("snapshot", "delete", f"{name}@{snapshot['name']}")
+        cluster.run("volume", "unlock", name, "--force")  # The next test may use the name.
         cluster.run("volume", "delete", name, "--force")
 
 

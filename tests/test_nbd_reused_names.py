@@ -167,6 +167,44 @@ def test_running_gateway_replaces_its_lost_markers(cluster, gateway):
 
 
 @shared_cluster
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_gateway_without_markers_refuses_the_guest_of_a_deleted_volume(cluster, gateway, exit_stack,
+                                                                       is_relayed):
+    target = exit_stack.enter_context(start_proxy(gateway)) if is_relayed else gateway
+    guest = exit_stack.enter_context(start_qemu(target))
+    assert guest.write(0x11)
+    gateway.kill()
+    gateway.delete_state()
+    for _ in range(2):  # A volume that nobody has opened passes the clients on.
+        cluster.run("volume", "delete", "disk", "--force")
+        cluster.create_volume("disk")
+    gateway.start()
+    assert not guest.write(0xaa)
+    assert try_write(gateway.get_uri("disk"), 0x22) == (not is_relayed)
+    assert try_write(gateway.get_uri(gateway.attach_volume()), 0x33)
+
+
+def test_deletion_of_an_unavailable_volume_locks_its_name(cluster, gateway):
+    with start_qemu(gateway) as guest:
+        assert guest.write(0x11)
+        gateway.kill()
+        gateway.delete_state()
+        volume = cluster.get_volume("disk")
+        cluster.kill(volume["primary"], volume["buddy"])
+        cluster.run("volume", "delete", "disk", "--force")
+        controllers = list(cluster.get_processes("controller"))
+        cluster.kill(*controllers)
+        for name in [volume["primary"], volume["buddy"], *controllers]:
+            cluster.start(name)
+        cluster.create_volume("disk")
+        gateway.start()
+        assert not guest.write(0xaa)
+    assert "volume unlock" in get_refusal(gateway.get_uri("disk"))
+    cluster.run("volume", "unlock", "disk", "--force")
+    assert try_write(gateway.get_uri("disk"), 0x22)
+
+
+@shared_cluster
 def test_gateway_needs_a_writable_state_directory(cluster):
     gateway = Gateway(cluster, state_directory=str(cluster.config / "state"))
     assert str(cluster.config) in cluster.run_failing("gateway", "--config", gateway.config)

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "admin/snapshot_requests.h"
+#include "client/reservation_codec.h"
 #include "common/quantities.h"
 #include "config/client_config.h"
 #include "rpc/admin_ticket.h"
@@ -153,7 +154,20 @@ Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
   query.mutable_show_volume()->set_name(name);
   const auto shown = call(query);
   RETURN_IF_ERROR(shown);
-  request.mutable_delete_volume()->set_expected_volume(shown->volume().id());
+  const VolumeId volume{shown->volume().id()};
+  request.mutable_delete_volume()->set_expected_volume(to_integer(volume));
+  // The reservation tells which clients the next volume of the name must refuse. Without it, that
+  // volume refuses all clients of the bare name.
+  if (shown->volume().state() != proto::VOLUME_UNAVAILABLE) {
+    const auto reserved = reserve_volume(shown->volume(), /*is_rollback=*/false, is_forced);
+    if (reserved && reserved->volume == volume) {
+      proto::AdminRequest reserved_request = request;
+      *reserved_request.mutable_delete_volume()->mutable_reservation() =
+          encode_reservation(*reserved);
+      const Result<proto::AdminReply> reply = call(reserved_request);
+      if (reply || reply.error().code != ErrorCode::kFenced) return reply.map(discard_reply);
+    }
+  }
   return call(request).map(discard_reply);
 }
 
@@ -191,7 +205,7 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
           name);
     }
     table_version = reserved->table_version;
-    reservation.set_number(reserved->number);
+    reservation = encode_reservation(*reserved);
     if (!deadline) deadline = loop_->get_time() + limit_timeout(kReservationRetryTimeout);
     Result<proto::AdminReply> reply = call(request, is_rollback ? kRollbackTimeout : kReplyTimeout);
     if (reply || reply.error().code != ErrorCode::kFenced) return reply;
@@ -219,7 +233,7 @@ Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescrip
   const MonotonicTime deadline = loop_->get_time() + limit_timeout(2 * kDetachTimeout) / 2;
   while (true) {
     Result<VolumeReservation> reserved = call_primary<VolumeReservation>(
-        is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout,
+        is_forced && is_rollback ? kEpochChangeTimeout : kDefaultLeaderTimeout,
         [&](Client& client, auto callback) { client.reserve_volume(name, is_forced, callback); });
     if (reserved) return reserved;
     if (reserved.error().code != ErrorCode::kAttachedElsewhere)

@@ -72,6 +72,12 @@ const Entry* find_user(const Table& table, ClientId client, VolumeAccess access)
   return is_current ? entry : nullptr;
 }
 
+void revoke_all(Table& table) {
+  for (Entry* entry : select_entries(table, [](const Entry&) { return true; })) {
+    revoke_attachment(table, *entry);
+  }
+}
+
 // B5: either the attachment's first client or a later one is stale after this client's write.
 bool must_lock_name(const Table& table, const Entry& entry) {
   return entry.kind() == Entry::UNIDENTIFIED && entry.was_resumed() && !table.is_locked() &&
@@ -184,11 +190,29 @@ Result<> check_unattached(const Table& table, const LivenessProbe& probe_client)
 }
 
 Table begin_rollback(Table table) {
-  for (Entry* entry : select_entries(table, [](const Entry&) { return true; })) {
-    revoke_attachment(table, *entry);
-  }
+  revoke_all(table);
   table.set_rollback_count(table.rollback_count() + 1);
   return finish_table(raise_version(std::move(table)));
+}
+
+std::string make_inherited_table(Table table) {
+  revoke_all(table);
+  if ((table.attachments().empty() && !table.is_locked()) ||
+      is_bug_seeded("deletion_forgets_clients")) {
+    return "";
+  }
+  Table inherited;
+  // Generated names and generations stay unique, because the version continues.
+  inherited.set_version(table.version() + 1);
+  inherited.set_is_locked(table.is_locked());
+  *inherited.mutable_attachments() = table.attachments();
+  return encode_table(finish_table(std::move(inherited)));
+}
+
+std::string make_locked_table() {
+  Table table;
+  table.set_is_locked(true);
+  return make_inherited_table(std::move(table));
 }
 
 }  // namespace buddy

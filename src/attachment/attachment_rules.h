@@ -85,4 +85,10 @@ Result<> check_unattached(const proto::AttachmentTable& table, const LivenessPro
 // attachments.
 proto::AttachmentTable begin_rollback(proto::AttachmentTable table);
 
+// B10: the encoded table with which the next volume of the name starts, if the volume of `table` is
+// deleted. It is empty unless a client of the bare name may return.
+std::string make_inherited_table(proto::AttachmentTable table);
+// The same, if the deleted volume's table is unknown.
+std::string make_locked_table();
+
 }  // namespace buddy

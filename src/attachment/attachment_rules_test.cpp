@@ -183,6 +183,22 @@ TEST_F(BareNameTest, FencedProcessIsRefusedByAnUnusedVolume) {
   EXPECT_EQ(write(open_process(2)), kAllowed);
 }
 
+TEST_F(BareNameTest, NextVolumeOfTheNameRefusesTheClientsOfADeletedOne) {
+  EXPECT_EQ(make_inherited_table(table), "");
+  start_writer(1);
+  table = decode_table(make_inherited_table(table)).value();
+  EXPECT_FALSE(open_process(1));
+  EXPECT_EQ(write(open_process(kUnidentified)), kReadOnly);
+  EXPECT_EQ(write(open_process(2)), kAllowed);
+
+  table = {};
+  start_writer(kUnidentified);
+  for (const std::string& inherited : {make_inherited_table(table), make_locked_table()}) {
+    table = decode_table(inherited).value();
+    EXPECT_THAT(get_refusal(open_process(2)), HasSubstr("locked name"));
+  }
+}
+
 TEST_F(BareNameTest, FencedProcessIsNotNewInAnotherPidNamespace) {
   ASSERT_TRUE(detach(start_writer(1)->attachment().name()));
   proto::AttachmentPeer peer = make_peer(2);

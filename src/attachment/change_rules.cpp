@@ -88,8 +88,9 @@ class ChangeRules {
     }
     if (table_.is_locked() && !(peer.has_process() && is_bug_seeded("lock_admits_processes"))) {
       return refuse(
-          "has a locked name, because an unidentified client may have outdated data; "
-          "use `buddy volume attach {0} --name NAME`, read it as {0}+ro, or stop such "
+          "has a locked name, because an unidentified client may have outdated data, or data of "
+          "a deleted volume of that name; use `buddy volume attach {0} --name NAME`, read it as "
+          "{0}+ro, or stop such "
           "clients and run `buddy volume unlock {0} --force`");
     }
     RETURN_IF_ERROR(demote_absent_libraries());

@@ -98,7 +98,7 @@ std::vector<FormerClient> decode_clients(ByteSpan& bytes, const FormerAttachment
     client.session_count += standing != Standing::kReadOnly ? 1 : 0;
   }
   std::vector<FormerClient> clients;
-  // NOLINTNEXTLINE(performance-inefficient-vector-operation): runs once per converted volume.
+  clients.reserve(by_identity.size());
   for (const auto& [identity, client] : by_identity) clients.push_back(client);
   std::ranges::stable_sort(clients, {}, &FormerClient::standing);
   return clients;

@@ -69,11 +69,11 @@ class NativeClient final : public Client, public ReadSessionSource {
     look_up_volume_route(name, [=, this](const Result<proto::Route>& route) {
       if (!route) return callback(tl::unexpected(route.error()));
       const VolumeId volume{route->volume()};
-      send_command<ReservationReport>(
+      send_command<VolumeReservation>(
           *route, {.operation = Operation::kReserve, .flags = is_forced ? kForceFlag : 0},
-          [volume, callback](const Result<ReservationReport>& report) {
-            if (!report) return callback(tl::unexpected(report.error()));
-            callback(VolumeReservation{volume, report->number, report->table_version});
+          [volume, callback](Result<VolumeReservation> reservation) {
+            if (reservation) reservation->volume = volume;
+            callback(std::move(reservation));
           });
     });
   }

@@ -74,7 +74,8 @@ struct VolumeInfo {
 struct VolumeReservation {
   VolumeId volume{};
   uint64_t number = 0;
-  uint64_t table_version = 0;  // It has risen if a client has opened the volume.
+  uint64_t table_version = 0;   // It has risen if a client has opened the volume.
+  std::string inherited_table;  // As in proto::VolumeReservation.
 };
 
 struct BlockStatus {

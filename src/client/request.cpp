@@ -58,11 +58,15 @@ void pass_result(VolumeRequest& request,
 }
 
 void pass_result(VolumeRequest& request,
-                 const AttachedVolume::Callback<ReservationReport>& callback) {
+                 const AttachedVolume::Callback<VolumeReservation>& callback) {
   ByteSpan payload = request.data.span();
   ReservationReport report;
-  if (consume_struct(payload, report)) return callback(report);
-  callback(make_error(ErrorCode::kProtocolViolation, "malformed reservation report"));
+  if (!consume_struct(payload, report))
+    return callback(make_error(ErrorCode::kProtocolViolation, "malformed reservation report"));
+  callback(VolumeReservation{
+      .number = report.number,
+      .table_version = report.table_version,
+      .inherited_table = {reinterpret_cast<const char*>(payload.data()), payload.size()}});
 }
 
 }  // namespace

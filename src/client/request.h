@@ -24,7 +24,7 @@ struct VolumeRequest {
                AttachedVolume::Callback<BufferList>,
                AttachedVolume::Callback<std::vector<BlockStatus>>,
                AttachedVolume::Callback<proto::AttachmentResult>,
-               AttachedVolume::Callback<ReservationReport>>
+               AttachedVolume::Callback<VolumeReservation>>
       callback;
   // For a control operation, which has no range: ClientRequest::length_bytes.
   uint64_t argument = 0;

@@ -1,2 +1,2 @@
-add_component(control buddy_rpc)
+add_component(control buddy_attachment buddy_rpc)
 add_protobuf_sources(buddy_control)

@@ -71,7 +71,8 @@ enum class Operation : uint32_t {
   // Sends the volume's clients a ReconnectNotice with length_bytes as the size. Ends with
   // kClientUnreachable if one has answered no probe for kClientPresenceTimeout.
   kRequestReconnect,
-  // Reserves the volume for a deletion or a rollback. The reply's payload is a ReservationReport.
+  // Reserves the volume for a deletion or a rollback. The reply's payload is a ReservationReport,
+  // followed by the result of make_inherited_table.
   // length_bytes is the table's expected version, so a delayed request stalls no later client.
   kReserve,
 };

@@ -1,5 +1,6 @@
 #include "control/admin/change_writer.h"
 
+#include "attachment/attachment_rules.h"
 #include "common/check.h"
 #include "common/log.h"
 #include "common/quantities.h"
@@ -139,12 +140,34 @@ Result<> ChangeWriter::delete_volume(const Request& request) {
           return make_error(ErrorCode::kNotFound,
                             "volume '{}' has been deleted, and its name used again", volume->name);
         }
+        RETURN_IF_ERROR(record_former_clients(*volume, deletion.reservation()));
         log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
         proto::LogEntry entry = make_entry(request);
         entry.set_delete_volume(to_integer(volume->id));
         context_.add_volume_entry(volume->id, std::move(entry));
         return {};
       });
+}
+
+Result<> ChangeWriter::record_former_clients(const Volume& volume,
+                                             const proto::VolumeReservation& reservation) {
+  std::string table = reservation.inherited_table();
+  if (!volume.has_started() && !volume.is_unconfirmed) {
+    table = volume.get_lineage().inherited_table();
+  } else if (reservation.number() == 0) {
+    table = make_locked_table();
+  }
+  if (table.empty()) return {};
+  if (!decode_table(table)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the reservation of volume '{}' has an invalid attachment table",
+                      volume.name);
+  }
+  proto::LogEntry entry;
+  entry.mutable_put_former_clients()->set_name(volume.name);
+  entry.mutable_put_former_clients()->set_inherited_table(std::move(table));
+  context_.add_volume_entry(volume.id, std::move(entry));
+  return {};
 }
 
 Result<> ChangeWriter::change_lineage(const Request& request) {

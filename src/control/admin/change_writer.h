@@ -27,6 +27,8 @@ class ChangeWriter {
   Result<> resize_volume(const proto::AdminRequest& request);
   Result<> set_volume_limits(const proto::AdminRequest& request);
   Result<> delete_volume(const proto::AdminRequest& request);
+  // Logs what the next volume with the name of `volume` inherits.
+  Result<> record_former_clients(const Volume& volume, const proto::VolumeReservation& reservation);
   Result<> change_lineage(const proto::AdminRequest& request);
   Result<> confirm_volume(const proto::AdminRequest& request);
   Result<> confirm_names(const proto::AdminRequest& request);

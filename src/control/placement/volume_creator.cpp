@@ -66,6 +66,11 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
     if (volume.parent) *volume_entry.mutable_lineage()->mutable_parent() = *volume.parent;
+    const auto& former_clients = context_.state.former_clients;
+    if (const auto former = former_clients.find(volume.specification.name());
+        former != former_clients.end()) {
+      volume_entry.mutable_lineage()->set_inherited_table(former->second);
+    }
     if (volume_entry.has_lineage()) {
       set_revision(*volume_entry.mutable_lineage(), context_.allocate_epoch());
     }

@@ -246,6 +246,9 @@ struct ClusterState {
   IndexedMap<VolumeId, Volume> volumes;
   std::map<std::string, VolumeId, std::less<>> volume_ids;
   VolumeId last_volume_id{};
+  // By the name of a deleted volume whose clients may return: the Lineage.inherited_table of the
+  // next volume with that name.
+  std::map<std::string, std::string, std::less<>> former_clients;
   // Derived: each parent with the clones that still read from it.
   std::set<std::pair<VolumeId, VolumeId>> clones;
   // Derived: the entries of every Disk::watermark_limits.

@@ -158,6 +158,11 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
     entry.set_disk(to_integer(disk));
     entry.set_seconds(seconds);
   }
+  for (const auto& [name, inherited_table] : state.former_clients) {
+    proto::FormerClientsEntry& entry = *entries.emplace_back().mutable_put_former_clients();
+    entry.set_name(name);
+    entry.set_inherited_table(inherited_table);
+  }
   if (proto::KeyRecords keys = state.keys.encode_all(); keys.ByteSizeLong() != 0) {
     *entries.emplace_back().mutable_merge_keys() = std::move(keys);
   }

@@ -158,6 +158,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       break;
     case Entry::kPutDeletedVolumeClients:
       break;
+    case Entry::kPutFormerClients:
+      state_.former_clients[entry.put_former_clients().name()] =
+          entry.put_former_clients().inherited_table();
+      break;
     case Entry::kPutDisk:
       put_disk(entry.put_disk());
       break;
@@ -365,6 +369,11 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   volume.confirmed_epoch = Epoch{entry.confirmed_epoch()};
   if (entry.has_lineage()) set_lineage(volume, entry.lineage());
   state_.volume_ids[volume.name] = id;
+  if (const auto former = state_.former_clients.find(volume.name);
+      former != state_.former_clients.end() &&
+      former->second == entry.lineage().inherited_table()) {
+    state_.former_clients.erase(former);
+  }
   state_.last_volume_id = std::max(state_.last_volume_id, id);
   if (SequenceRanges& ids = state_.unrecorded_volume_ids; ids.contains(entry.id())) {
     ids = ids.subtract({{entry.id() - 1, entry.id()}});

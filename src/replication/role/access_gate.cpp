@@ -159,7 +159,10 @@ Answer AccessGate::reserve_volume(const PendingRequest& request, uint64_t number
     reservation_.begin_reservation(number);
   }
   const ReservationReport report{number, attachments_.get_table().version()};
-  return {ReplyStatus::kOk, Buffer::copy_from(encode_struct(report))};
+  const ByteSpan header = encode_struct(report);
+  std::string payload(reinterpret_cast<const char*>(header.data()), header.size());
+  payload += make_inherited_table(attachments_.get_table());
+  return {ReplyStatus::kOk, encode_text(payload)};
 }
 
 void AccessGate::expire_permit() {

@@ -33,9 +33,11 @@ void report_gateways(ReplicaHost& host, VolumeId volume, const proto::Attachment
   }
 }
 
-AttachmentLog::AttachmentLog(PrimaryLog& log) : log_(log) {
+AttachmentLog::AttachmentLog(PrimaryLog& log, const std::string& inherited_table) : log_(log) {
   if (const LogEntry* entry = find_last_attach_entry(log.get_copy())) sequence_ = entry->sequence;
-  load_state(get_newest_attachment_state(log.get_copy()));
+  AttachmentState state = get_newest_attachment_state(log.get_copy());
+  if (state.table.empty()) state.table = inherited_table;
+  load_state(std::move(state));
 }
 
 bool AttachmentLog::can_append() const {

@@ -16,7 +16,8 @@ void report_gateways(ReplicaHost& host, VolumeId volume, const proto::Attachment
 // A primary's attach entries. Every getter describes the end of the log.
 class AttachmentLog {
  public:
-  explicit AttachmentLog(PrimaryLog& log);
+  // `inherited_table` applies if the log has none.
+  AttachmentLog(PrimaryLog& log, const std::string& inherited_table);
 
   const AttachmentState& get_state() const { return state_; }
   const proto::AttachmentTable& get_table() const { return table_; }

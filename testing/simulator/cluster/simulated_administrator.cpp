@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/reservation_codec.h"
 #include "common/check.h"
 #include "rpc/admin_ticket.h"
 #include "rpc/rights.h"
@@ -88,8 +89,7 @@ void reserve_volume(Client& client, proto::AdminRequest request,
     proto::VolumeReservation& reservation =
         is_rollback ? *reserved.mutable_roll_back_volume()->mutable_reservation()
                     : *reserved.mutable_delete_volume()->mutable_reservation();
-    reservation.set_volume(to_integer(status.volume));
-    reservation.set_number(status.number);
+    reservation = encode_reservation(status);
     return reserved;
   };
   client.reserve_volume(
