@@ -40,9 +40,8 @@ SequenceRanges SequenceRanges::intersect(const SequenceRanges& other) const {
 }
 
 bool SequenceRanges::contains(Sequence sequence) const {
-  return std::ranges::any_of(ranges_, [sequence](const SequenceRange& range) {
-    return range.after < sequence && sequence <= range.through;
-  });
+  const auto range = std::ranges::lower_bound(ranges_, sequence, {}, &SequenceRange::through);
+  return range != ranges_.end() && range->after < sequence;
 }
 
 uint64_t SequenceRanges::count_sequences() const {

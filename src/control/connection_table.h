@@ -5,6 +5,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "common/identifiers.h"
 #include "control/state/indexed_map.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
@@ -32,6 +33,10 @@ class ConnectionTable {
   void set_leadership(bool is_leader, uint64_t term,
                       const std::function<bool(ConnectionId)>& is_deferred);
   void set_log_index(uint64_t index) { leadership_.set_log_index(index); }
+  void set_cells(CellId cell, uint32_t cell_count) {
+    leadership_.set_cell(to_integer(cell));
+    leadership_.set_cell_count(cell_count > 1 ? cell_count : 0);
+  }
   void set_log_error(std::string error) { leadership_.set_log_error(std::move(error)); }
   // Why a peer was refused for its protocol version in the last seconds, or "".
   std::string get_version_refusal() const;

@@ -42,7 +42,9 @@ class ControllerProcess final : public Controller {
         processes_(runtime, options_, log_, connections_),
         presence_(runtime, log_.get_state(), monitor_),
         query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},
-        queries_(query_sources_) {}
+        queries_(query_sources_) {
+    connections_.set_cells(options_.cell, options_.cell_count);
+  }
 
   Result<> listen() { return connections_.listen(options_.listen_address); }
 
@@ -84,6 +86,7 @@ class ControllerProcess final : public Controller {
     connections_.set_cluster_version(get_state().cluster_version);
     monitor_.handle_state_change(changes);
     connections_.set_log_index(get_state().log_index);
+    connections_.set_cells(options_.cell, count_cells(get_state(), options_.cell_count));
     if (changes == nullptr) presence_.handle_replaced_state();
     if (changes == nullptr || changes->are_keys_changed)
       connections_.enforce_keys(get_state().keys);
@@ -115,6 +118,7 @@ class ControllerProcess final : public Controller {
     proto::ProcessReport report;
     proto::Leadership leadership;
     proto::KeyRecords revocations;
+    proto::CellReport cell_report;
     if (frame.type == FrameType::kServerMessage && has_right(peer, Right::kActAsServer) &&
         frame.decode_message(server_message_)) {
       if (server_message_.has_registration()) {
@@ -150,6 +154,9 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kRevocations && has_right(peer, Right::kActAsServer) &&
                frame.decode_message(revocations)) {
       if (leader_) leader_->handle_revocations(revocations);
+    } else if (frame.type == FrameType::kCellReport && has_right(peer, Right::kActAsController) &&
+               frame.decode_message(cell_report)) {
+      if (leader_) leader_->handle_cell_report(connection, std::move(cell_report));
     } else if (frame.type == FrameType::kTestReport &&
                get_state().cluster_version >= kTestVersion) {
       if (leader_) leader_->handle_test_report(connection);
@@ -228,6 +235,12 @@ class ControllerProcess final : public Controller {
 Result<std::unique_ptr<Controller>> start_controller(Runtime& runtime, ControllerOptions options,
                                                      std::unique_ptr<DurableLog> log) {
   RETURN_IF_ERROR(merge_settings(make_default_settings(), options.initial_settings));
+  if (options.cell_count > kMaxCellCount || to_integer(options.cell) >= kMaxCellCount ||
+      (options.cell != kRootCell && options.root_addresses.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cell {} of {} needs the controllers of cell 0, and at most {} cells exist",
+                      options.cell, options.cell_count, kMaxCellCount);
+  }
   Result<std::unique_ptr<File>> position_file = runtime.open_file(options.position_path);
   RETURN_IF_ERROR(position_file);
   auto controller = std::make_unique<ControllerProcess>(runtime, std::move(options), std::move(log),

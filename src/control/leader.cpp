@@ -28,18 +28,20 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       sessions_(context_),
       log_verifier_(context_, sessions_, sources.processes),
       placement_(context_),
-      registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
+      registrar_(context_, sessions_, claims_,
+                 [this](const Disk& disk) { handle_session_change(disk); }),
       reconfigurator_(context_, sessions_, placement_, verifier_),
       routes_(context_, subscriptions, log_verifier_, gateways_),
       copies_(context_, sessions_, placement_, reconfigurator_, routes_, volume_statistics_),
-      creator_(context_, placement_),
+      creator_(context_, placement_, claims_),
       confirmer_(context_, sessions_, registrar_, creator_),
       lineages_(context_, placement_),
-      change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_),
+      change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_,
+                     cells_.get()),
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
-      query_sources_{context_,           registrar_, confirmer_, traffic_,
-                     volume_statistics_, gateways_,  planner_,   log_verifier_},
+      query_sources_{context_,  registrar_, confirmer_,    traffic_,    volume_statistics_,
+                     gateways_, planner_,   log_verifier_, cells_.get()},
       queries_(sources, &query_sources_),
       admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_),
       settings_timer_(runtime.create_timer([this] {
@@ -47,6 +49,16 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       })),
       progress_timer_(runtime.create_timer([this] { record_progress(); })) {
   progress_timer_->start(kProgressInterval);
+}
+
+std::unique_ptr<CellServices> Leader::create_cell_services() {
+  const ControllerOptions& options = context_.log.get_options();
+  if (count_cells(context_.state, options.cell_count) == 1) return nullptr;
+  return std::make_unique<CellServices>(
+      context_, options, log_verifier_, [this](proto::CellReport& report) {
+        queries_.describe_cell(report);
+        report.mutable_load()->set_is_overloaded(reconfigurator_.is_cluster_overloaded());
+      });
 }
 
 void Leader::handle_server_message(ConnectionId connection, const proto::ServerMessage& message) {
@@ -91,6 +103,12 @@ void Leader::handle_revocations(const proto::KeyRecords& records) {
   recover_revocations(context_, records);
 }
 
+void Leader::handle_cell_report(ConnectionId connection, proto::CellReport report) {
+  const Result<CellRegistry*> registry = find_registry(cells_.get());
+  if (registry) return (*registry)->handle_report(connection, std::move(report));
+  send_report_refusal(context_.connections, connection, report, registry.error().message);
+}
+
 void Leader::handle_admin_request(ConnectionId connection, proto::AdminRequest request) {
   admin_.handle_request(connection, std::move(request));
 }
@@ -121,6 +139,7 @@ void Leader::handle_state_changes(const StateChanges& changes) {
     handle_volume_change(changes.volumes[index]);
   }
   lineages_.handle_state_change();
+  if (claims_ != nullptr) claims_->handle_state_changes(changes);
   if (changes.are_settings_changed) planner_.on_settings_changed();
   // A primary should learn of its epoch before its clients do.
   sessions_.flush_outboxes();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/admin/admin_service.h"
+#include "control/cells/cell_services.h"
 #include "control/membership/copy_verifier.h"
 #include "control/membership/damage_recorder.h"
 #include "control/recovery/copy_operations.h"
@@ -25,6 +26,7 @@ class Leader {
   void handle_test_report(ConnectionId connection);
   void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
   void handle_revocations(const proto::KeyRecords& records);
+  void handle_cell_report(ConnectionId connection, proto::CellReport report);
   void handle_admin_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
   void handle_state_changes(const StateChanges& changes);
@@ -33,6 +35,8 @@ class Leader {
   void collect_metrics(MetricList& metrics) const { planner_.collect_metrics(metrics); }
 
  private:
+  // Null in a cluster of one cell.
+  std::unique_ptr<CellServices> create_cell_services();
   void handle_session_change(const Disk& disk);
   void handle_volume_change(const StateChanges::ChangedVolume& change);
   void schedule_settings_update();
@@ -46,6 +50,8 @@ class Leader {
   LeaderContext context_;
   ServerSessions sessions_;
   LogVerifier log_verifier_;
+  const std::unique_ptr<CellServices> cells_ = create_cell_services();
+  NameClaims* const claims_ = cells_ ? &cells_->get_claims() : nullptr;
   Placement placement_;
   Registrar registrar_;
   DamageRecorder damage_{context_, sessions_};

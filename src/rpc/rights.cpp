@@ -54,6 +54,8 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kGetUpgradeStatus:
     case Request::kCheckStop:
     case Request::kFindGateway:
+    case Request::kListCells:
+    case Request::kLocateVolumes:
       return Right::kInspect;
     case Request::kUpdateSettings:
       return request.update_settings().ByteSizeLong() == 0 ? Right::kInspect : Right::kAdminister;

@@ -3,6 +3,7 @@
 #include "control/admin/audit_log.h"
 #include "control/admin/key_service.h"
 #include "control/admin/request_ticket.h"
+#include "control/cells/cell_services.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -17,6 +18,12 @@ constexpr Duration kRetryInterval = 5ms;
 
 bool is_log_trusted_by(const Request& request) {
   return request.confirm_restore().names().is_all();
+}
+
+bool is_for_root_cell(const Request& request) {
+  return request.has_list_cells() || request.has_locate_volumes() || request.has_remove_cell() ||
+         request.has_change_keys() || request.has_finalize_upgrade() ||
+         request.update_settings().ByteSizeLong() != 0;
 }
 
 // The exceptions show an outage, let failovers continue, or end the wait of the other requests.
@@ -72,6 +79,7 @@ void AdminService::execute_waiting_calls() {
       }
       const Result<> result = is_blocked ? verification : execute_call(call);
       if (!result) send_result(call, result);
+      if (call.request.has_ticket()) creator_.end_claim(call.request.request_id());
       waiting_bytes_ -= call.size_bytes;
       return true;
     });
@@ -79,14 +87,15 @@ void AdminService::execute_waiting_calls() {
   if (!waiting_calls_.empty()) timer_->start(kRetryInterval);
 }
 
-bool AdminService::must_wait(const Request& request) const {
+bool AdminService::must_wait(const Request& request) {
   if (!request.has_ticket()) return false;
   if (pending_request_ids_.contains(request.request_id())) return true;
   // A running program of the previous release may not have connected yet.
   if (request.has_finalize_upgrade() && queries_.is_starting()) return true;
   if (request.has_create_volumes()) {
     return context_.queue.get_record_count() >= kMaxQueuedRecordCount ||
-           creator_.is_awaiting_disks() || creator_.has_changing_parent(request.create_volumes());
+           creator_.is_awaiting_disks() || creator_.has_changing_parent(request.create_volumes()) ||
+           creator_.awaits_names(request.request_id(), request.create_volumes());
   }
   if (const std::string* name = get_changed_volume_name(request)) {
     const auto entry = context_.state.volume_ids.find(*name);
@@ -98,6 +107,7 @@ bool AdminService::must_wait(const Request& request) const {
 Result<> AdminService::execute_call(const Call& call) {
   const Request& request = call.request;
   if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
+  if (is_for_root_cell(request)) RETURN_IF_ERROR(check_root_cell(context_.state));
   if (needs_ticket(request)) return execute_change(call);
   if (request.has_restore_backup()) {
     if (!is_request_applied(context_.state, request.request_id())) {
@@ -140,14 +150,17 @@ Result<> AdminService::execute_change(const Call& call) {
                                 ? changes_.finalize_upgrade(request, queries_.get_status())
                                 : changes_.queue_change(request);
     log_admin_change(request, result);
+    creator_.end_claim(request.request_id());
     if (!result) context_.queue.add_entry(make_refusal_entry(request, result.error()));
     pending_request_ids_.insert(request.request_id());
     if (is_cluster_change(request)) has_pending_cluster_change_ = true;
     context_.queue.call_when_applied([this, call, result] {
       pending_request_ids_.erase(call.request.request_id());
       if (is_cluster_change(call.request)) has_pending_cluster_change_ = false;
-      if (!result) return send_result(call, result);
-      send_change_reply(call);
+      if (result) return send_change_reply(call);
+      if (!call.request.has_create_volumes()) return send_result(call, result);
+      // The caller may try another cell next.
+      creator_.call_when_names_reported([this, call, result] { send_result(call, result); });
     });
   }
   return {};
@@ -175,8 +188,10 @@ void AdminService::send_result(const Call& call, const Result<>& result) {
 
 void AdminService::send_change_reply(const Call& call) {
   const Request& request = call.request;
-  if (request.has_delete_volume() || request.has_vouch_for_disks() ||
-      request.has_clear_saved_tails() || request.has_confirm_restore() || request.has_change_keys())
+  if (request.has_delete_volume() || request.has_confirm_restore())
+    return creator_.call_when_names_reported([this, call] { send_result(call, {}); });
+  if (request.has_remove_cell() || request.has_vouch_for_disks() ||
+      request.has_clear_saved_tails() || request.has_change_keys())
     return send_result(call, {});
   if (request.has_create_volumes()) {
     return creator_.call_when_started(

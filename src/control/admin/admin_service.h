@@ -35,7 +35,7 @@ class AdminService {
   };
 
   void execute_waiting_calls();
-  bool must_wait(const proto::AdminRequest& request) const;
+  bool must_wait(const proto::AdminRequest& request);
   // Unless it fails, it has sent the reply or arranged for it.
   Result<> execute_call(const Call& call);
   Result<> execute_change(const Call& call);

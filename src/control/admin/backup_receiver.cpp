@@ -68,6 +68,11 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
   if (backup->get_state().cluster_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the backup holds no cluster");
   }
+  if (const CellId cell = backup->get_state().get_cell(); cell != log_.get_options().cell) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the backup is that of cell {}, but these controllers belong to cell {}",
+                      cell, log_.get_options().cell);
+  }
   log_admin_change(request, {});
   backup_ = std::move(*backup);
   request_id_ = request.request_id();
@@ -104,7 +109,8 @@ void BackupReceiver::queue_state(const ClusterState& backup) {
   proto::LogEntry entry;
   entry.mutable_request()->set_id(request_id_);
   const proto::ClusterEntry& cluster = *entry.mutable_put_cluster() =
-      make_restored_cluster(backup, log_.get_highest_known_term(), runtime_.generate_random());
+      make_restored_cluster(backup, log_.get_highest_known_term(), log_.get_options().cell_count,
+                            runtime_.generate_random());
   log_event(LogLevel::kWarning, "backup_restored", "volumes={} backup_term={} restored_term={}",
             backup.volumes.size(), backup.term, cluster.restored_term());
   queue.add_entry(std::move(entry));

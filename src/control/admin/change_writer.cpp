@@ -9,6 +9,7 @@
 #include "control/admin/request_ticket.h"
 #include "control/admin/retirement_check.h"
 #include "control/admin/waiting_disks.h"
+#include "control/cells/cell_services.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/membership/cluster_version.h"
 #include "control/restore/restore_guards.h"
@@ -49,6 +50,11 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_clear_saved_tails()) return clear_saved_tails(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
   if (request.has_change_keys()) return change_keys(request);
+  if (request.has_remove_cell()) {
+    return find_registry(cells_).and_then([&](CellRegistry* registry) {
+      return registry->remove_cell(CellId{request.remove_cell().cell()}, make_entry(request));
+    });
+  }
   return update_settings(request);
 }
 
@@ -63,7 +69,8 @@ Result<> ChangeWriter::change_keys(const Request& request) {
 
 Result<> ChangeWriter::finalize_upgrade(const Request& request,
                                         const proto::ClusterStatus& status) {
-  const proto::UpgradeStatus upgrade = describe_upgrade(context_, status);
+  proto::UpgradeStatus upgrade = describe_upgrade(context_, status);
+  if (cells_ != nullptr) RETURN_IF_ERROR(cells_->add_other_cells(upgrade));
   RETURN_IF_ERROR(check_finalization(upgrade, request.finalize_upgrade().is_forced()));
   log_event(LogLevel::kInfo, "upgrade_finalized", "cluster_version={} is_forced={}",
             upgrade.next_cluster_version(), request.finalize_upgrade().is_forced());
@@ -231,7 +238,8 @@ Result<> ChangeWriter::confirm_names(const Request& request) {
   const proto::NameSelection& names = request.confirm_restore().names();
   proto::LogEntry entry = make_entry(request);
   RETURN_IF_ERROR(encode_name_confirmation(context_.state, names, entry));
-  if (!context_.state.is_restore_unconfirmed) return {};
+  if (!context_.state.is_restore_unconfirmed && context_.state.tentative_name_ids.empty())
+    return {};
   RETURN_IF_ERROR(confirmer_.check_reports_recorded());
   log_event(LogLevel::kInfo, "names_confirmed", "count={} is_all={}", names.names_size(),
             names.is_all());

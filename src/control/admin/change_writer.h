@@ -7,17 +7,22 @@
 
 namespace buddy {
 
+class CellServices;
+
 // Validates an administrative change against the cluster state, and queues its log entries.
 class ChangeWriter {
  public:
+  // `cells` is null in a cluster of one cell.
   ChangeWriter(LeaderContext& context, Placement& placement, Registrar& registrar,
-               VolumeCreator& creator, VolumeConfirmer& confirmer, LineageService& lineages)
+               VolumeCreator& creator, VolumeConfirmer& confirmer, LineageService& lineages,
+               CellServices* cells)
       : context_(context),
         placement_(placement),
         registrar_(registrar),
         creator_(creator),
         confirmer_(confirmer),
-        lineages_(lineages) {}
+        lineages_(lineages),
+        cells_(cells) {}
 
   // The object that `request` changes has no other change in the log queue.
   Result<> queue_change(const proto::AdminRequest& request);
@@ -44,6 +49,7 @@ class ChangeWriter {
   VolumeCreator& creator_;
   VolumeConfirmer& confirmer_;
   LineageService& lineages_;
+  CellServices* const cells_;
 };
 
 }  // namespace buddy

@@ -7,6 +7,7 @@
 #include "control/admin/retirement_check.h"
 #include "control/admin/stop_check.h"
 #include "control/admin/waiting_disks.h"
+#include "control/cells/cell_services.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/membership/cluster_version.h"
 #include "control/placement/placement.h"
@@ -168,7 +169,18 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
     case proto::AdminRequest::kGetUpgradeStatus:
       if (leader_ == nullptr) break;
       *reply.mutable_upgrade_status() = describe_upgrade(leader_->context, get_status());
+      // Only a finalization needs every cell.
+      if (leader_->cells != nullptr)
+        static_cast<void>(leader_->cells->add_other_cells(*reply.mutable_upgrade_status()));
       return {};
+    case proto::AdminRequest::kListCells:
+      if (leader_ == nullptr) break;
+      *reply.mutable_cell_list() =
+          find_registry(leader_->cells).map(&CellRegistry::list_cells).value_or(proto::CellList());
+      return {};
+    case proto::AdminRequest::kLocateVolumes:
+      if (leader_ == nullptr) break;
+      return locate_volumes(request.locate_volumes(), *reply.mutable_referrals());
     case proto::AdminRequest::kCheckStop:
       if (leader_ == nullptr) break;
       return check_stop(
@@ -311,6 +323,22 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
   return {};
 }
 
+Result<> QueryService::locate_volumes(const proto::LocateVolumes& request,
+                                      proto::NameReferrals& list) const {
+  RETURN_IF_ERROR(find_registry(leader_->cells));
+  if (request.names().size() > static_cast<int>(kMaxPageSize)) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} names, expected at most {}",
+                      request.names_size(), kMaxPageSize);
+  }
+  for (const std::string& name : request.names()) {
+    const Result<std::optional<CellId>> cell = locate_name(state_.directory, name);
+    if (!cell && cell.error().code == ErrorCode::kNotFound) continue;
+    RETURN_IF_ERROR(cell);
+    set_referral(*list.add_referrals(), name, *cell);
+  }
+  return {};
+}
+
 void QueryService::list_top_volumes(const proto::TopVolumes& request,
                                     proto::VolumePage& page) const {
   if (leader_ == nullptr) return;
@@ -403,6 +431,7 @@ proto::ClusterStatus QueryService::get_status() {
     leader_->planner.describe_recovery(status);
     describe_quarantined_space(state_, monitor_, status);
     describe_file_system_space(state_, monitor_, status);
+    if (leader_->cells != nullptr) leader_->cells->add_findings(status);
   }
   status.mutable_control()->set_leader(state_.leader_name);
   HealthEvidence evidence = describe_control_plane(status);
@@ -421,11 +450,25 @@ proto::ClusterStatus QueryService::get_leaderless_status() {
   return status;
 }
 
+void QueryService::describe_cell(proto::CellReport& report) {
+  const proto::ClusterStatus status = get_leaderless_status();
+  if (!presence_.is_starting())
+    *report.mutable_upgrade() = describe_upgrade(leader_->context, status);
+  const proto::GroupSummary fleet = describe_fleet();
+  proto::CellLoad& load = *report.mutable_load();
+  load.set_server_count(fleet.server_count());
+  load.set_up_server_count(fleet.up_server_count());
+  load.set_capacity_bytes(fleet.capacity_bytes());
+  load.set_free_bytes(fleet.free_bytes());
+  load.set_volume_count(state_.volumes.size());
+}
+
 HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status) const {
   proto::ControlStatus& control = *status.mutable_control();
   control.set_term(state_.term);
   control.set_log_index(state_.log_index);
   control.set_cluster_id(state_.cluster_id);
+  control.set_cell(to_integer(state_.get_cell()));
   status.set_cluster_version(state_.cluster_version);
   processes_.describe_processes(status);
   HealthEvidence evidence = volume_evidence_;

@@ -13,8 +13,11 @@
 #include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
 #include "control/restore/volume_confirmer.h"
+#include "rpc/cells.pb.h"
 
 namespace buddy {
+
+class CellServices;
 
 // Sends a reply that has no content.
 void send_admin_result(ConnectionTable& connections, ConnectionId connection, uint64_t request_id,
@@ -34,6 +37,7 @@ class QueryService {
     const VolumeGateways& gateways;
     RecoveryPlanner& planner;
     const LogVerifier& log_verifier;
+    CellServices* cells;  // Null in a cluster of one cell.
   };
 
   struct Sources {
@@ -53,6 +57,8 @@ class QueryService {
 
   proto::ClusterStatus get_status();
   proto::ClusterStatus get_leaderless_status();
+  // Adds the load and the upgrade status. Only for the leader.
+  void describe_cell(proto::CellReport& report);
   bool is_starting() {
     refresh_presence();
     return presence_.is_starting();
@@ -73,6 +79,7 @@ class QueryService {
   proto::VolumeDescription describe_volume(const Volume& volume, const VolumeHealth& health) const;
   Result<> list_volumes(const proto::ListVolumes& request, proto::VolumePage& page) const;
   Result<> list_servers(const proto::ListServers& request, proto::ServerList& list) const;
+  Result<> locate_volumes(const proto::LocateVolumes& request, proto::NameReferrals& list) const;
   void count_volumes();
   proto::GroupSummary describe_fleet() const;
   proto::BudgetStatus describe_budget();

@@ -58,7 +58,7 @@ const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
 bool is_cluster_change(const proto::AdminRequest& request) {
   return request.has_set_server_mode() || request.has_vouch_for_disks() ||
          request.has_clear_saved_tails() || request.has_confirm_restore() ||
-         request.has_finalize_upgrade() || request.has_change_keys() ||
+         request.has_finalize_upgrade() || request.has_change_keys() || request.has_remove_cell() ||
          request.update_settings().ByteSizeLong() != 0;
 }
 

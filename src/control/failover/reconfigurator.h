@@ -30,6 +30,9 @@ class Reconfigurator {
   bool send_directive(const Volume& volume, const Disk& proposer, const Disk& candidate);
   // See RecoveryContext::get_hold_down_end.
   MonotonicTime get_hold_down_end(VolumeId volume, const Disk& disk) const;
+  bool is_cluster_overloaded() const {
+    return overload_detector_.is_overloaded(context_.state.servers.size());
+  }
 
  private:
   struct Directive {

@@ -19,6 +19,7 @@ size_t get_varint_size(uint64_t value) {
 
 void RecordQueue::reset(uint64_t next_index) {
   records_.clear();
+  next_append_callbacks_.clear();
   next_index_ = next_index;
 }
 
@@ -32,7 +33,7 @@ uint64_t RecordQueue::add_commit(VolumeId volume, Epoch epoch, const Disk& prima
                                  const Disk& buddy, Sequence start_sequence) {
   const uint64_t counter = to_integer(epoch) - to_integer(make_epoch(get_term(epoch), 0));
   QueuedRecord& queued =
-      get_record_with_space(get_varint_size(to_integer(volume)) + get_varint_size(counter) +
+      get_record_with_space(get_varint_size(get_volume_number(volume)) + get_varint_size(counter) +
                             get_varint_size(primary.index) + get_varint_size(buddy.index) +
                             get_varint_size(start_sequence));
   auto& entries = *queued.record.mutable_entries();
@@ -41,7 +42,7 @@ uint64_t RecordQueue::add_commit(VolumeId volume, Epoch epoch, const Disk& prima
     queued.size_bytes += kCommitBatchOverheadBytes;
   }
   proto::CommitBatch& batch = *entries.rbegin()->mutable_commit();
-  batch.add_volumes(to_integer(volume));
+  batch.add_volumes(get_volume_number(volume));
   batch.add_epoch_counters(counter);
   batch.add_primaries(primary.index);
   batch.add_buddies(buddy.index);
@@ -63,9 +64,11 @@ void RecordQueue::call_when_applied(std::function<void()> callback) {
 
 RecordQueue::QueuedRecord RecordQueue::take_record() {
   ++next_index_;
-  if (records_.empty()) return {};
+  if (records_.empty()) return {.callbacks = std::exchange(next_append_callbacks_, {})};
   QueuedRecord queued = std::move(records_.front());
   records_.pop_front();
+  std::ranges::move(std::exchange(next_append_callbacks_, {}),
+                    std::back_inserter(queued.callbacks));
   for (const auto& [disk_index, position] : queued.positions) {
     queued.record.add_position_disks(disk_index);
     queued.record.add_positions(position);

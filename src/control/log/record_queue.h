@@ -37,6 +37,10 @@ class RecordQueue {
   void add_position(const Disk& disk, uint64_t position);
   // Runs `callback` once every change added so far has been applied, unless the term ends first.
   void call_when_applied(std::function<void()> callback);
+  // Runs `callback` once the next record is applied, but causes none.
+  void call_after_next_append(std::function<void()> callback) {
+    next_append_callbacks_.push_back(std::move(callback));
+  }
 
   size_t get_record_count() const { return records_.size(); }
   // Returns an empty record if there is none.
@@ -47,6 +51,7 @@ class RecordQueue {
 
   std::function<void()> on_added_;
   std::deque<QueuedRecord> records_;
+  std::vector<std::function<void()>> next_append_callbacks_;
   uint64_t next_index_ = 0;
 };
 

@@ -17,8 +17,8 @@ constexpr Duration kDamageRetryInterval = 1s;
 constexpr Duration kAppendTimeout = kStallBound;
 constexpr Duration kSnapshotSliceInterval = 2ms;
 constexpr uint64_t kSnapshotIntervalBytes = 128 * kMiB;
-// An epoch has 32 bits for its term, which a client key must not be able to exhaust.
-constexpr uint64_t kMaxClientTerm = uint64_t{1} << 30;
+// An epoch has 24 bits for its term, which a client key must not be able to exhaust.
+constexpr uint64_t kMaxClientTerm = uint64_t{1} << 22;
 
 }  // namespace
 
@@ -137,6 +137,10 @@ void ReplicatedLog::record_leader_heartbeat(uint64_t term) {
 std::string ReplicatedLog::describe_read_failure() const {
   if (position_file_.is_unreadable()) return "its log_position is unreadable; see its log";
   if (!version_error_.empty()) return version_error_;
+  if (is_log_of_other_cell()) {
+    return fmt::format("it is configured for cell {}, but its etcd has the log of cell {}",
+                       options_.cell, get_state().get_cell());
+  }
   if (awaits_upgraded_servers()) {
     return fmt::format(
         "it converts the log of an earlier release once over half of the {} disks run this "
@@ -190,7 +194,7 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
   }
   version_error_.clear();
   // No leader can append to a truncated log, and its restore continues above every seen position.
-  if (page.head.is_truncated || should_take_over(start_time)) {
+  if ((page.head.is_truncated && !is_log_of_other_cell()) || should_take_over(start_time)) {
     return take_over(page.head.is_truncated);
   }
   may_skip_read_ = runtime_.get_time() - start_time > kSlowLogLatency;
@@ -260,7 +264,7 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
     }
     return false;
   }
-  if (awaits_upgraded_servers()) return false;
+  if (awaits_upgraded_servers() || is_log_of_other_cell()) return false;
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0
                            : state.leader_name == options_.name && !is_leader_duplicate_;
@@ -272,6 +276,10 @@ bool ReplicatedLog::awaits_upgraded_servers() const {
   const ClusterState& state = get_state();
   return state.cluster_id != 0 && state.cluster_version < runtime_.get_versions().min &&
          !state.disks_by_index.empty() && 2 * upgraded_disks_.size() <= leader_disk_count_;
+}
+
+bool ReplicatedLog::is_log_of_other_cell() const {
+  return get_state().cluster_id != 0 && get_state().get_cell() != options_.cell;
 }
 
 HeartbeatSummary ReplicatedLog::summarize_heartbeats() const {
@@ -314,12 +322,17 @@ void ReplicatedLog::take_over(bool is_truncated) {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);
     *cluster.mutable_settings() = options_.initial_settings;
-    queued.record.add_entries()->set_raise_cluster_version(runtime_.get_versions().max);
+    cluster.set_last_volume_id(to_integer(make_volume_id(options_.cell, 0)));
+    // A new cell follows the root, which may not have finalized this release.
+    const VersionRange versions = runtime_.get_versions();
+    queued.record.add_entries()->set_raise_cluster_version(
+        options_.cell == kRootCell ? versions.max : versions.min);
   } else if (state.cluster_id == 0 || is_discarded) {
     queued.record.add_entries()->mutable_clear_cluster();
   } else if (is_truncated || is_restored_term_too_low()) {
     const proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_restore_cluster() =
-        make_restored_cluster(state, get_highest_known_term(), runtime_.generate_random());
+        make_restored_cluster(state, get_highest_known_term(), options_.cell_count,
+                              runtime_.generate_random());
     term = cluster.restored_term() + 1;
     queued.callbacks.emplace_back([&state, is_truncated] {
       log_event(LogLevel::kWarning, "log_restored", "volumes={} restored_term={} cause=\"{}\"",

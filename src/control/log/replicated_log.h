@@ -43,6 +43,7 @@ class ReplicatedLog {
                 std::unique_ptr<File> position_file, Handlers handlers);
 
   const ClusterState& get_state() const { return machine_.get_state(); }
+  const ControllerOptions& get_options() const { return options_; }
   bool is_leader() const { return is_leader_; }
   // Whether an append that began within kLeadershipTimeout has succeeded.
   bool is_leadership_confirmed() const;
@@ -102,6 +103,7 @@ class ReplicatedLog {
   Result<> apply_record(const proto::LogRecord& record);
   bool should_take_over(MonotonicTime read_start_time);
   bool awaits_upgraded_servers() const;
+  bool is_log_of_other_cell() const;
   bool contains_seen_position() const;
   // Whether the lost history has used the terms in which an unconfirmed restore continues.
   bool is_restored_term_too_low() const;

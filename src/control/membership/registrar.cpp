@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/quantities.h"
 #include "common/seeded_bug.h"
+#include "control/cells/name_claims.h"
 #include "control/membership/cluster_version.h"
 #include "control/membership/last_copy_check.h"
 #include "control/restore/restore_guards.h"
@@ -86,10 +87,11 @@ bool may_have_unconfirmed_copies(const ClusterState& state, const Disk& disk) {
 
 }  // namespace
 
-Registrar::Registrar(LeaderContext& context, ServerSessions& sessions,
+Registrar::Registrar(LeaderContext& context, ServerSessions& sessions, NameClaims* claims,
                      std::function<void(const Disk&)> on_session_changed)
     : context_(context),
       sessions_(sessions),
+      claims_(claims),
       on_session_changed_(std::move(on_session_changed)),
       surplus_timer_(context.runtime.create_timer([this] { retire_surplus_disks(); })) {}
 
@@ -277,6 +279,9 @@ Result<> Registrar::withdraw_confirmations(const Disk& disk) {
 Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMessage& message) {
   const proto::ServerDescription& description = message.registration().description();
   RETURN_IF_ERROR(check_server(description, /*is_replacement=*/true));
+  // A rack in two cells would get its budget twice.
+  if (claims_ != nullptr && message.registration().cluster_id() == 0)
+    RETURN_IF_ERROR(claims_->claim_rack(description.zone() + "/" + description.rack()));
   const auto server = context_.state.servers.find(description.name());
   bool is_removed_since_restore = false;
   // The log had given up this store, and it displaces the one that may have later volumes.

@@ -16,10 +16,13 @@
 
 namespace buddy {
 
+class NameClaims;
+
 class Registrar {
  public:
   // `on_session_changed` runs when a disk's session has been opened, replaced or closed.
-  Registrar(LeaderContext& context, ServerSessions& sessions,
+  // `claims` is null in a cluster of one cell.
+  Registrar(LeaderContext& context, ServerSessions& sessions, NameClaims* claims,
             std::function<void(const Disk&)> on_session_changed);
 
   // `message` has a registration and a heartbeat.
@@ -86,6 +89,7 @@ class Registrar {
 
   LeaderContext& context_;
   ServerSessions& sessions_;
+  NameClaims* const claims_;
   std::function<void(const Disk&)> on_session_changed_;
   // Registrations that have not been accepted, and whether each is in the log queue.
   struct WaitingRegistration {

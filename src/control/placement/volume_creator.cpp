@@ -3,8 +3,10 @@
 #include "common/log.h"
 #include "common/quantities.h"
 #include "common/seeded_bug.h"
+#include "control/cells/name_claims.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/reported_volume.h"
+#include "control/restore/substitute_names.h"
 #include "control/state/snapshot.h"
 #include "rpc/lineage.h"
 #include "rpc/validation.h"
@@ -22,9 +24,10 @@ constexpr size_t kMovedVolumesPerCheck = 5000;
 
 }  // namespace
 
-VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement)
+VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement, NameClaims* claims)
     : context_(context),
       placement_(placement),
+      claims_(claims),
       reconnect_deadline_(context.runtime.get_time() + kReconnectTimeout),
       finish_timer_(context.runtime.create_timer([this] { finish_creations(); })),
       check_timer_(context.runtime.create_timer([this] {
@@ -51,10 +54,33 @@ bool VolumeCreator::has_changing_parent(const proto::CreateVolumes& request) con
   });
 }
 
+bool VolumeCreator::awaits_names(uint64_t request_id, const proto::CreateVolumes& request) {
+  if (claims_ == nullptr) return false;
+  if (claims_->has_claim(request_id)) return claims_->is_pending(request_id);
+  const Result<std::vector<PlannedVolume>> volumes = check_request(request_id, request);
+  if (!volumes || volumes->empty()) return false;
+  std::vector<std::string> names;
+  for (const PlannedVolume& volume : *volumes) names.push_back(volume.specification.name());
+  claims_->begin_claim(request_id, std::move(names));
+  return true;
+}
+
+void VolumeCreator::end_claim(uint64_t request_id) {
+  if (claims_ != nullptr) claims_->end_claim(request_id);
+}
+
+void VolumeCreator::call_when_names_reported(std::function<void()> callback) {
+  claims_ != nullptr ? claims_->call_when_reported(std::move(callback)) : callback();
+}
+
 Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
                                        const proto::CreateVolumes& request) {
   Result<std::vector<PlannedVolume>> volumes = check_request(record.id(), request);
   RETURN_IF_ERROR(volumes);
+  for (const PlannedVolume& volume : *volumes) {
+    if (claims_ != nullptr)
+      RETURN_IF_ERROR(claims_->check_granted(record.id(), volume.specification.name()));
+  }
   RETURN_IF_ERROR(place_volumes(*volumes));
   last_volume_id_ = std::max(last_volume_id_, context_.state.last_volume_id);
   for (const PlannedVolume& volume : *volumes) {
@@ -137,6 +163,11 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
     const std::string& zone = specification.preferred_zone();
     if (!zone.empty() && std::ranges::find(state.zone_names, zone) == state.zone_names.end()) {
       return make_error(ErrorCode::kNotFound, "zone {} has no server", quote_text(zone));
+    }
+    if (claims_ != nullptr && parse_substitute_name(name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the name '{}' is reserved for restores in a cluster of several cells",
+                        name);
     }
     const auto entry = state.volume_ids.find(name);
     const bool exists = entry != state.volume_ids.end();

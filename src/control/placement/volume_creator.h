@@ -10,18 +10,27 @@
 
 namespace buddy {
 
+class NameClaims;
+
 // Places and records new volumes, and moves those that cannot start on their planned disks.
 class VolumeCreator {
  public:
   using Callback = std::function<void(Result<>)>;
 
-  VolumeCreator(LeaderContext& context, Placement& placement);
+  // `claims` is null in a cluster of one cell.
+  VolumeCreator(LeaderContext& context, Placement& placement, NameClaims* claims);
 
   // True while a new leader still expects disks to reconnect. Placing the requests that accumulated
   // without a leader would fill the first disks that do.
   bool is_awaiting_disks() const;
   // A volume that `request` would clone has a change in the log queue.
   bool has_changing_parent(const proto::CreateVolumes& request) const;
+  // Claims the names of `request` from the root cell, and is true until that has decided.
+  bool awaits_names(uint64_t request_id, const proto::CreateVolumes& request);
+  // Call it once the request has been queued or dropped.
+  void end_claim(uint64_t request_id);
+  // See NameClaims::call_when_reported.
+  void call_when_names_reported(std::function<void()> callback);
   // Queues the volumes, and `record` with the last one. Volumes that an interrupted attempt of the
   // same request created are kept.
   Result<> create_volumes(const proto::RecordedRequest& record,
@@ -61,6 +70,7 @@ class VolumeCreator {
 
   LeaderContext& context_;
   Placement& placement_;
+  NameClaims* const claims_;
   const MonotonicTime reconnect_deadline_;
   VolumeId last_volume_id_{};
   // The names of the new or renamed volumes in the log queue.

@@ -2,6 +2,7 @@
 
 #include "common/name_list.h"
 #include "control/restore/reported_volume.h"
+#include "control/restore/substitute_names.h"
 #include "control/state/state_machine.h"
 #include "rpc/range_codec.h"
 #include "rpc/validation.h"
@@ -17,15 +18,27 @@ constexpr std::string_view kMissedStoreRemedy =
 
 }  // namespace
 
+bool is_name_tentative(const ClusterState& state, VolumeId id, const std::string& name) {
+  return state.tentative_name_ids.contains(to_integer(id)) && parse_substitute_name(name) != id;
+}
+
 bool is_name_confirmed(const ClusterState& state, const std::string& name) {
-  if (!state.is_restore_unconfirmed) return true;
+  if (!state.is_restore_unconfirmed && state.tentative_name_ids.empty()) return true;
   const auto entry = state.volume_ids.find(name);
+  if (!state.is_restore_unconfirmed)
+    return entry == state.volume_ids.end() || !is_name_tentative(state, entry->second, name);
   return entry != state.volume_ids.end() &&
          state.confirmed_name_ids.contains(to_integer(entry->second));
 }
 
 Result<> check_name_confirmed(const ClusterState& state, const std::string& name) {
   if (is_name_confirmed(state, name)) return {};
+  if (!state.is_restore_unconfirmed) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name {} is unconfirmed after a restore, because another cell may have a "
+                      "later volume of that name; see `buddy status`",
+                      quote_text(name));
+  }
   return make_error(ErrorCode::kFailedPrecondition,
                     "the name {} is unconfirmed after a restore, because an absent server may have "
                     "a later volume of that name; {}, or see `buddy control confirm-names --help`",

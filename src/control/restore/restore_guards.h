@@ -10,6 +10,8 @@
 
 namespace buddy {
 
+// Whether another cell may have taken `name` from its volume, which has the identifier `id`.
+bool is_name_tentative(const ClusterState& state, VolumeId id, const std::string& name);
 // Whether the records tell which volume, if any, has `name`. The members of a recorded volume may
 // have missed its deletion, and every server of its successor may be absent.
 bool is_name_confirmed(const ClusterState& state, const std::string& name);

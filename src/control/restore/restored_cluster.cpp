@@ -16,14 +16,21 @@ constexpr uint64_t kMaxVolumeIdOffset = kVolumeIdsPerTerm / 2;
 }  // namespace
 
 proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t highest_term,
-                                          uint64_t random_value) {
+                                          uint32_t cell_count, uint64_t random_value) {
   proto::ClusterEntry cluster = encode_cluster(state);
   cluster.set_restored_term(std::max({state.term, state.restored_term, highest_term}) +
                             kTermMargin);
   cluster.set_is_restore_unconfirmed(true);
   cluster.clear_confirmed_name_ids();
-  cluster.set_last_volume_id(cluster.restored_term() * kVolumeIdsPerTerm +
-                             random_value % kMaxVolumeIdOffset);
+  const CellId cell = state.get_cell();
+  cluster.set_last_volume_id(to_integer(make_volume_id(
+      cell, cluster.restored_term() * kVolumeIdsPerTerm + random_value % kMaxVolumeIdOffset)));
+  if (const uint32_t count = count_cells(state, cell_count); count > 1) {
+    cluster.clear_tentative_name_ids();
+    encode_ranges({{to_integer(make_volume_id(cell, 0)), cluster.last_volume_id()}},
+                  *cluster.mutable_tentative_name_ids());
+    if (cell == kRootCell) cluster.set_restored_cell_count(count);
+  }
   // `state` may itself be a restore that has not heard of every volume.
   SequenceRanges unrecorded_ids = state.unrecorded_volume_ids;
   unrecorded_ids.add({to_integer(state.last_volume_id), cluster.last_volume_id()});

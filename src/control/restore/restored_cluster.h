@@ -5,8 +5,9 @@
 namespace buddy {
 
 // The cluster entry that continues `state` after an unknown number of its successors' records were
-// lost. `highest_term` is the highest term that any process is known to have seen.
+// lost. `highest_term` is the highest term that any process is known to have seen, and
+// `cell_count` is that of ControllerOptions.
 proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t highest_term,
-                                          uint64_t random_value);
+                                          uint32_t cell_count, uint64_t random_value);
 
 }  // namespace buddy

@@ -7,16 +7,13 @@
 #include "control/lineage/lineage_service.h"
 #include "control/membership/copy_verifier.h"
 #include "control/restore/restore_guards.h"
+#include "control/restore/substitute_names.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
 
 constexpr Duration kReviewInterval = 500ms;
-
-std::string make_substitute_name(VolumeId id) {
-  return fmt::format("recovered-{}", id);
-}
 
 // If so, a copy that its views list without a watermark limit has passed its check.
 bool is_newer_than_record(const ClusterState& state, const Volume& volume) {
@@ -143,7 +140,7 @@ void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport&
 Volume VolumeConfirmer::get_latest_volume(VolumeId id) const {
   const Volume* restored = context_.state.volumes.find(id);
   const Volume volume =
-      restored != nullptr ? *restored : Volume{.id = id, .name = make_substitute_name(id)};
+      restored != nullptr ? *restored : Volume{.id = id, .name = make_recovered_name(id)};
   return reports_.contains(id) ? reports_.at(id).merge_views(volume) : volume;
 }
 
@@ -433,7 +430,7 @@ bool VolumeConfirmer::record_volume(Volume& volume) {
     // The holder was deleted before `volume` was created. Its record is kept under another name.
     if (context_.has_pending_change(holder->second)) return false;
     Volume superseded = *state.volumes.find(holder->second);
-    superseded.name = fmt::format("superseded-{}", superseded.id);
+    superseded.name = make_superseded_name(superseded.id);
     if (creator_.reserve_name(superseded.name)) queue_volume(superseded);
     return false;
   }
@@ -445,7 +442,7 @@ bool VolumeConfirmer::record_volume(Volume& volume) {
 
 std::string VolumeConfirmer::choose_name(const Volume& volume) const {
   const ClusterState& state = context_.state;
-  if (volume.name != make_substitute_name(volume.id) ||
+  if (volume.name != make_recovered_name(volume.id) ||
       (is_bug_seeded("restored_name_is_final") && state.volumes.find(volume.id) != nullptr)) {
     return volume.name;
   }

@@ -1,6 +1,7 @@
 #include "control/routing/route_service.h"
 
 #include "common/seeded_bug.h"
+#include "control/cells/name_directory.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/prefetch.h"
@@ -18,12 +19,16 @@ constexpr Duration kDeferredLookupInterval = 100ms;
 constexpr Duration kDenialDelay = 500ms;
 constexpr size_t kMaxDeferredNamesPerSession = 65'536;
 
+std::string get_volume_name(const std::string& name) {
+  const std::optional<SnapshotPath> path = split_snapshot_path(name);
+  return path ? path->volume : name;
+}
+
 // An unconfirmed record may have an outdated size or snapshot.
 bool is_name_established(const ClusterState& state, const std::string& name) {
-  const std::optional<SnapshotPath> path = split_snapshot_path(name);
   // No volume or snapshot has such a name.
   if (name.size() > 2 * kMaxNameBytes + 1) return true;
-  const std::string& volume_name = path ? path->volume : name;
+  const std::string volume_name = get_volume_name(name);
   if (!is_name_confirmed(state, volume_name)) return false;
   const auto entry = state.volume_ids.find(volume_name);
   return entry == state.volume_ids.end() || !state.volumes.find(entry->second)->is_unconfirmed;
@@ -64,6 +69,8 @@ RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscripti
       subscriptions_(subscriptions),
       log_verifier_(log_verifier),
       gateways_(gateways),
+      is_root_of_cells_(context.state.get_cell() == kRootCell &&
+                        count_cells(context.state, context.log.get_options().cell_count) > 1),
       lookup_timer_(context.runtime.create_timer([this] { answer_deferred_lookups(); })) {
   for (const auto& [connection, subscriber] : subscriptions.get_subscribers()) {
     context.work.push_task(WorkClass::kBackground,
@@ -111,8 +118,10 @@ void RouteService::answer_lookups(ConnectionId connection,
   Session& session = session_entry->second;
   const bool is_log_verified = log_verifier_.check_log().has_value();
   for (const std::string& name : names) {
-    if (is_log_verified && judge_lookup(session, name, 0s) == LookupVerdict::kAnswer) {
-      answer_lookup(session, name);
+    const LookupVerdict verdict =
+        is_log_verified ? judge_lookup(session, name, 0s) : LookupVerdict::kDefer;
+    if (verdict != LookupVerdict::kDefer) {
+      send_verdict(session, name, verdict);
       continue;
     }
     DeferredLookup& lookup = session.deferred_lookups[name];
@@ -131,10 +140,18 @@ RouteService::LookupVerdict RouteService::judge_lookup(const Session& session,
                                                        const std::string& name,
                                                        Duration age) const {
   const ClusterState& state = context_.state;
-  if (!is_name_established(state, name)) return LookupVerdict::kDefer;
+  const bool is_established = is_name_established(state, name);
+  if (is_root_of_cells_ && session.confining_gateway.empty() &&
+      !(is_established && state.volume_ids.contains(get_volume_name(name)))) {
+    const Result<std::optional<CellId>> cell = locate_name(state.directory, get_volume_name(name));
+    if (!cell && cell.error().code != ErrorCode::kNotFound) return LookupVerdict::kDefer;
+    // A referral without a cell states that the root does not have the name.
+    if (cell && *cell != kRootCell && (cell->has_value() || is_established))
+      return LookupVerdict::kRefer;
+  }
+  if (!is_established) return LookupVerdict::kDefer;
   if (session.confining_gateway.empty()) return LookupVerdict::kAnswer;
-  const std::optional<SnapshotPath> path = split_snapshot_path(name);
-  const auto entry = state.volume_ids.find(path ? path->volume : name);
+  const auto entry = state.volume_ids.find(get_volume_name(name));
   const std::optional<bool> is_attached =
       entry == state.volume_ids.end()
           ? false
@@ -142,6 +159,13 @@ RouteService::LookupVerdict RouteService::judge_lookup(const Session& session,
   if (is_attached == true) return LookupVerdict::kAnswer;
   return is_attached.has_value() && age >= kDenialDelay ? LookupVerdict::kDeny
                                                         : LookupVerdict::kDefer;
+}
+
+void RouteService::send_verdict(Session& session, const std::string& name, LookupVerdict verdict) {
+  if (verdict == LookupVerdict::kAnswer) return answer_lookup(session, name);
+  if (verdict == LookupVerdict::kDeny) return get_outbox(session).add_denied_names(name);
+  set_referral(*get_outbox(session).add_referrals(), name,
+               locate_name(context_.state.directory, get_volume_name(name)).value());
 }
 
 void RouteService::answer_lookup(Session& session, const std::string& name) {
@@ -182,10 +206,7 @@ void RouteService::answer_deferred_lookups() {
         ++lookup;
         continue;
       }
-      for (size_t count = 0; count < deferred.count; ++count) {
-        verdict == LookupVerdict::kDeny ? get_outbox(session).add_denied_names(name)
-                                        : answer_lookup(session, name);
-      }
+      for (size_t count = 0; count < deferred.count; ++count) send_verdict(session, name, verdict);
       lookup = lookups.erase(lookup);
     }
     flush_outbox(session);
@@ -238,7 +259,7 @@ void RouteService::announce_address(const Disk& disk) {
 
 proto::RouteUpdate& RouteService::get_outbox(Session& session) {
   if (outbox_.routes_size() + outbox_.unknown_names_size() + outbox_.denied_names_size() +
-          outbox_.deleted_volumes_size() >=
+          outbox_.deleted_volumes_size() + outbox_.referrals_size() >=
       kMaxRoutesPerMessage) {
     flush_outbox(session);
   }

@@ -38,7 +38,7 @@ class RouteService {
     MonotonicTime last_time{};
   };
 
-  enum class LookupVerdict { kAnswer, kDeny, kDefer };
+  enum class LookupVerdict { kAnswer, kRefer, kDeny, kDefer };
 
   struct Session {
     ConnectionId connection{};
@@ -59,6 +59,7 @@ class RouteService {
   void answer_lookups(ConnectionId connection,
                       const google::protobuf::RepeatedPtrField<std::string>& names);
   LookupVerdict judge_lookup(const Session& session, const std::string& name, Duration age) const;
+  void send_verdict(Session& session, const std::string& name, LookupVerdict verdict);
   void answer_lookup(Session& session, const std::string& name);
   void schedule_deferred_lookups();
   void answer_deferred_lookups();
@@ -75,6 +76,7 @@ class RouteService {
   SubscriptionTable& subscriptions_;
   const LogVerifier& log_verifier_;
   const VolumeGateways& gateways_;
+  const bool is_root_of_cells_;
   boost::unordered_flat_map<ConnectionId, Session> sessions_;
   // Reused, so that filling it allocates nothing.
   proto::RouteUpdate outbox_;

@@ -20,6 +20,7 @@
 #include "common/sequence_ranges.h"
 #include "common/version.h"
 #include "control/control_log.pb.h"
+#include "control/state/cell_directory.h"
 #include "control/state/indexed_map.h"
 #include "rpc/admin.pb.h"
 #include "rpc/key_table.h"
@@ -237,6 +238,11 @@ struct ClusterState {
   bool is_restore_unconfirmed = false;
   // Meanwhile, the identifiers of the volumes whose names an operator has confirmed.
   SequenceRanges confirmed_name_ids;
+  // The volumes from before a restore whose names another cell may have taken. See NameClaims.
+  SequenceRanges tentative_name_ids;
+  // The root cell's cluster_id, or 0 until that cell has answered.
+  uint64_t root_cluster_id = 0;
+  CellDirectory directory;
 
   proto::ClusterSettings settings;  // Every field is present.
   uint64_t replay_bytes = 0;
@@ -277,6 +283,8 @@ struct ClusterState {
   std::deque<proto::RecordedRequest> recent_requests;
   // The highest ticket_number that has left recent_requests.
   uint64_t expired_ticket_number = 0;
+
+  CellId get_cell() const { return buddy::get_cell(last_volume_id); }
 
   bool are_independent(DiskId first, DiskId second) const {
     return buddy::are_independent(*disks.find(first), *disks.find(second));
@@ -338,10 +346,19 @@ struct ClusterState {
 
   // False also for an identifier that this history has not assigned.
   bool is_deleted(VolumeId id) const {
-    return id <= last_volume_id && volumes.find(id) == nullptr &&
-           !unrecorded_volume_ids.contains(to_integer(id));
+    return id <= last_volume_id && buddy::get_cell(id) == get_cell() &&
+           volumes.find(id) == nullptr && !unrecorded_volume_ids.contains(to_integer(id));
   }
 };
+
+// The log may know of more cells than a controller's file, which has `configured_count`.
+inline uint32_t count_cells(const ClusterState& state, uint32_t configured_count) {
+  const auto& cells = state.directory.cells;
+  const uint32_t recorded_count =
+      cells.empty() ? 1 : std::max(to_integer(cells.rbegin()->first) + 1, 2u);
+  return std::max({configured_count, recorded_count, state.directory.restored_cell_count,
+                   to_integer(state.get_cell()) + 1});
+}
 
 // Whether the copies that `is_included` accepts together cover the volume's whole history.
 template <typename Predicate>

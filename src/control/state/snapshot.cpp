@@ -11,6 +11,7 @@ namespace buddy {
 namespace {
 
 constexpr int kVolumesPerSlice = 1000;
+constexpr int kNamesPerSlice = 5000;
 
 void append_record(std::string& data, const std::string& record) {
   const SnapshotRecordHeader header{.size_bytes = static_cast<uint32_t>(record.size()),
@@ -113,6 +114,9 @@ proto::ClusterEntry encode_cluster(const ClusterState& state) {
   entry.set_is_restore_unconfirmed(state.is_restore_unconfirmed);
   encode_ranges(state.confirmed_name_ids, *entry.mutable_confirmed_name_ids());
   encode_ranges(state.unrecorded_volume_ids, *entry.mutable_unrecorded_volume_ids());
+  encode_ranges(state.tentative_name_ids, *entry.mutable_tentative_name_ids());
+  entry.set_root_cluster_id(state.root_cluster_id);
+  entry.set_restored_cell_count(state.directory.restored_cell_count);
   return entry;
 }
 
@@ -166,6 +170,8 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   if (proto::KeyRecords keys = state.keys.encode_all(); keys.ByteSizeLong() != 0) {
     *entries.emplace_back().mutable_merge_keys() = std::move(keys);
   }
+  for (const auto& [cell, record] : state.directory.cells)
+    *entries.emplace_back().mutable_put_cell() = encode_cell(cell, record);
   // These entries precede the volumes, so they erase no copy.
   for (const VolumeId volume : state.diverged_volumes) {
     entries.emplace_back().mutable_record_divergence()->set_volume(to_integer(volume));
@@ -211,10 +217,26 @@ std::optional<std::string> SnapshotWriter::write_slice() {
     cursor_ = entry->first;
     if (preserved_volumes_.erase(cursor_) == 0) add_volume(entry->second);
   }
+  const bool has_all_names = add_directory_slice();
   flush_record();
-  if (!is_finished()) return std::nullopt;
+  if (!is_finished() || !has_all_names) return std::nullopt;
   append_record(data_, {});
   return std::move(data_);
+}
+
+bool SnapshotWriter::add_directory_slice() {
+  const auto& names = state_.directory.names;
+  std::map<CellId, proto::NameChanges> changes;
+  auto entry = names.upper_bound(name_cursor_);
+  for (int count = 0; count < kNamesPerSlice && entry != names.end(); ++count, ++entry) {
+    name_cursor_ = entry->first;
+    add_name_change(changes[name_cursor_.second], name_cursor_.first, entry->second);
+  }
+  for (auto& [cell, cell_changes] : changes) {
+    cell_changes.set_cell(to_integer(cell));
+    *record_.add_entries()->mutable_change_names() = std::move(cell_changes);
+  }
+  return entry == names.end();
 }
 
 void SnapshotWriter::flush_record() {

@@ -36,6 +36,9 @@ class SnapshotWriter {
 
  private:
   void add_volume(const Volume& volume);
+  // Returns whether no name remains. A name may get its status of a later record, which is harmless
+  // because that record sets the status again, and a restore discards the names.
+  bool add_directory_slice();
   void flush_record();
 
   const ClusterState& state_;
@@ -46,6 +49,7 @@ class SnapshotWriter {
   // The volumes through cursor_, and those in preserved_volumes_, have been encoded.
   VolumeId cursor_{};
   absl::btree_set<VolumeId> preserved_volumes_;
+  CellDirectory::NameKey name_cursor_;
   proto::LogRecord record_;
   std::string data_;
 };

@@ -210,7 +210,16 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       state_.confirmed_name_ids = {};
       break;
     case Entry::kConfirmNames:
-      state_.confirmed_name_ids.add(decode_ranges(entry.confirm_names().volume_ids()));
+      confirm_names(entry.confirm_names());
+      break;
+    case Entry::kPutCell:
+      state_.directory.put_cell(entry.put_cell());
+      break;
+    case Entry::kChangeNames:
+      state_.directory.change_names(entry.change_names());
+      break;
+    case Entry::kJoinRoot:
+      state_.root_cluster_id = entry.join_root();
       break;
     case Entry::kSetRateCeiling: {
       const proto::RateCeilingEntry& ceiling = entry.set_rate_ceiling();
@@ -271,14 +280,17 @@ Result<> StateMachine::apply_commits(const proto::CommitBatch& batch) {
       batch.buddies_size() != count || batch.start_sequences_size() != count) {
     return make_error(ErrorCode::kDamaged, "a batch of {} commits has unequal arrays", count);
   }
+  const auto get_id = [&batch, cell = state_.get_cell()](int index) {
+    return make_volume_id(cell, batch.volumes(index));
+  };
   for (int index = 0; index < count; ++index) {
     prefetch_group(index, count, [&](int next_index) {
-      prefetch_object(state_.volumes.find(VolumeId{batch.volumes(next_index)}));
+      prefetch_object(state_.volumes.find(get_id(next_index)));
     });
     Disk* primary = find_disk(batch.primaries(index));
     Disk* buddy = find_disk(batch.buddies(index));
     if (primary == nullptr || buddy == nullptr) return make_disk_index_error(batch.volumes(index));
-    if (Volume* volume = begin_change(VolumeId{batch.volumes(index)}, true)) {
+    if (Volume* volume = begin_change(get_id(index), true)) {
       commit_configuration(*volume, make_epoch(state_.term, batch.epoch_counters(index)), *primary,
                            *buddy, batch.start_sequences(index));
     }
@@ -339,6 +351,10 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   if (primary == nullptr || buddy == nullptr) return make_disk_index_error(entry.id());
   const VolumeId id{entry.id()};
   if (id == VolumeId{}) return make_error(ErrorCode::kDamaged, "a volume entry has the id 0");
+  if (state_.cluster_id != 0 && get_cell(id) != state_.get_cell()) {
+    return make_error(ErrorCode::kDamaged, "the log of cell {} has volume {} of cell {}",
+                      state_.get_cell(), id, get_cell(id));
+  }
   if (state_.volumes.find(id) != nullptr) {
     const auto has_diverged_copy = [id](const Disk* disk) { return disk->has_diverged_copy(id); };
     const bool had_diverged = has_diverged_copy(primary) || has_diverged_copy(buddy);
@@ -374,6 +390,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
       former->second == entry.lineage().inherited_table()) {
     state_.former_clients.erase(former);
   }
+  if (state_.tentative_name_ids.contains(entry.id())) changes_.changed_names.push_back(volume.name);
   state_.last_volume_id = std::max(state_.last_volume_id, id);
   if (SequenceRanges& ids = state_.unrecorded_volume_ids; ids.contains(entry.id())) {
     ids = ids.subtract({{entry.id() - 1, entry.id()}});
@@ -428,6 +445,7 @@ void StateMachine::delete_volume(VolumeId id) {
   set_primary(*volume, DiskId{});
   state_.clones.erase({VolumeId{get_pinned_snapshot(volume->get_lineage()).volume()}, id});
   state_.volume_ids.erase(volume->name);
+  changes_.changed_names.push_back(volume->name);
   state_.volumes.erase(id);
 }
 
@@ -593,6 +611,9 @@ void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
   state_.is_restore_unconfirmed = entry.is_restore_unconfirmed();
   state_.confirmed_name_ids = decode_ranges(entry.confirmed_name_ids());
   state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
+  state_.tentative_name_ids = decode_ranges(entry.tentative_name_ids());
+  state_.root_cluster_id = entry.root_cluster_id();
+  state_.directory.begin_rebuild(entry.restored_cell_count());
   changes_.are_settings_changed = true;
 }
 
@@ -606,6 +627,12 @@ void StateMachine::restore_cluster(const proto::ClusterEntry& entry) {
   // A restore drops pending snapshots, so a duplicate request must not report their success.
   std::erase_if(state_.recent_requests,
                 [](const proto::RecordedRequest& request) { return request.ticket_number() != 0; });
+}
+
+void StateMachine::confirm_names(const proto::NameConfirmation& confirmation) {
+  const SequenceRanges ids = decode_ranges(confirmation.volume_ids());
+  if (state_.is_restore_unconfirmed) state_.confirmed_name_ids.add(ids);
+  state_.tentative_name_ids = state_.tentative_name_ids.subtract(ids);
 }
 
 void StateMachine::put_history(const proto::HistoryEntry& entry) {
