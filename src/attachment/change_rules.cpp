@@ -90,8 +90,7 @@ class ChangeRules {
       return refuse(
           "has a locked name, because an unidentified client may have outdated data, or data of "
           "a deleted volume of that name; use `buddy volume attach {0} --name NAME`, read it as "
-          "{0}+ro, or stop such "
-          "clients and run `buddy volume unlock {0} --force`");
+          "{0}+ro, or stop such clients and run `buddy volume unlock {0} --force`");
     }
     RETURN_IF_ERROR(demote_absent_libraries());
     return peer.has_process() ? open_as_new_process(peer) : open_as_unidentified(peer);
