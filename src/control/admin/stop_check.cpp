@@ -2,6 +2,7 @@
 
 #include "common/seeded_bug.h"
 #include "control/admin/query_service.h"
+#include "control/membership/log_verifier.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -92,6 +93,31 @@ void check_control_role(const proto::ClusterStatus& status, const NameSet& names
                   member_count, role, needed_count));
 }
 
+// Commands and opens by name wait while the log is unverified. See LogVerifier.
+void check_log_verification(const LeaderContext& context, const proto::ClusterStatus& status,
+                            const NameSet& names, proto::StopVerdict& verdict) {
+  const auto is_verified_without = [&](const NameSet& stopping) {
+    const auto is_absent_controller = [&](const proto::ProcessStatus& process) {
+      return process.role() == "controller" &&
+             (process.state() == "down" || stopping.contains(process.name()));
+    };
+    size_t disk_count = 0;
+    size_t present_count = 0;
+    for (const Disk* disk : context.state.disks_by_index) {
+      if (disk->is_lost) continue;
+      ++disk_count;
+      if (context.monitor.get_status(*disk).is_reachable && !stopping.contains(disk->server->name))
+        ++present_count;
+    }
+    return std::ranges::none_of(status.processes(), is_absent_controller) ||
+           are_disks_sufficient(present_count, disk_count);
+  };
+  if (is_verified_without(names) || !is_verified_without({})) return;
+  verdict.add_obstacles()->set_reason(
+      "a controller and over half of the disks would be absent, so commands and opens by name "
+      "would wait");
+}
+
 class VolumeStopCheck {
  public:
   VolumeStopCheck(const LeaderContext& context, const NameSet& names) : context_(context) {
@@ -168,6 +194,7 @@ Result<proto::StopVerdict> check_stop(const LeaderContext& context,
   verdict.mutable_names()->Add(names->begin(), names->end());
   check_control_role(status, *names, "etcd", verdict);
   check_control_role(status, *names, "controller", verdict);
+  check_log_verification(context, status, *names, verdict);
 
   const VolumeStopCheck check(context, *names);
   std::map<std::string_view, proto::StopObstacle> obstacles;

@@ -29,7 +29,7 @@ Result<> LogVerifier::check_log() const {
       is_bug_seeded("unverified_log_is_served")) {
     return {};
   }
-  if (2 * verified_count_ >= disk_count_) return {};
+  if (are_disks_sufficient(verified_count_, disk_count_)) return {};
   return make_error(ErrorCode::kUnavailable,
                     "the control log is unverified, because a controller and {} of {} disks are "
                     "absent: start every controller or half of the servers, or run `buddy control "

@@ -13,6 +13,11 @@
 
 namespace buddy {
 
+// Whether `present_count` disks verify the log without an absent controller.
+constexpr bool are_disks_sufficient(size_t present_count, size_t disk_count) {
+  return 2 * present_count >= disk_count;
+}
+
 class LogVerifier {
  public:
   LogVerifier(const LeaderContext& context, const ServerSessions& sessions,
