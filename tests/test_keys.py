@@ -15,7 +15,6 @@ import pytest
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from gateways import Gateway
 from harness import MIB, connect_uri, get_error, run_buddy, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def write_config(cluster, key_path):
@@ -123,7 +122,6 @@ def test_revocation_survives_the_restore_of_an_earlier_backup(cluster, scratch_d
     assert "has been revoked" in run_denied(monitor, "status")
 
 
-@known_bug("a restore forgets the keys that were created after the backup")
 def test_rotation_renews_or_names_a_key_that_the_backup_lacks(cluster, scratch_directory):
     cluster.run("control", "backup", scratch_directory / "backup")
     monitor = create_key(cluster, scratch_directory, "monitor", "read-only")
@@ -131,10 +129,8 @@ def test_rotation_renews_or_names_a_key_that_the_backup_lacks(cluster, scratch_d
     restore_control_plane(cluster, scratch_directory / "backup")
     confirm_restore(cluster)
     run_buddy("status", config=monitor)
-    is_named = "monitor" in cluster.run("key", "rotate").stdout
-    is_accepted = run_buddy("status", config=monitor, check=False).returncode == 0
-    with check_known_bug():
-        assert is_named or is_accepted
+    assert "monitor" in cluster.run("key", "rotate").stdout
+    run_buddy("status", config=monitor)
 
 
 @pytest.fixture

@@ -64,6 +64,10 @@ class KeyCreateCommand : public AdminCommand {
       std::filesystem::remove(output_path_);
       return tl::unexpected(reply.error());
     }
+    if (const Result<> stored = store_key_record(get_client(), record); !stored) {
+      fmt::print(stderr, "warning: only the control log records this key, so back that up: {}\n",
+                 stored.error().message);
+    }
     is_json() ? print_json(describe_key({principal}))
               : fmt::print("Wrote the {} key {} to {}\n", role_name_, name_, output_path_);
     return {};

@@ -1,12 +1,21 @@
 #include "cli/key_inventory.h"
 
+#include <google/protobuf/text_format.h>
+
 #include "cli/cluster/key_directory.h"
 #include "rpc/key_file.h"
+#include "runtime/file_system.h"
 
 namespace buddy {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kRecordExtension = ".record";
+
+fs::path get_record_directory(const AdminClient& client) {
+  return client.get_key_path().parent_path() / kRenewedKeyDirectory;
+}
 
 KeyInventory::Entry& add_entry(KeyInventory& inventory, const Principal& principal) {
   KeyInventory::Entry& entry = inventory.entries[{principal.name, principal.serial}];
@@ -21,7 +30,38 @@ bool is_issued_by(const Key& key, const Key& issuer) {
   return std::ranges::find_first_of(key.secrets, expected.secrets) != key.secrets.end();
 }
 
+void add_record(KeyInventory& inventory, const proto::KeyRecord& record) {
+  KeyInventory::Entry& entry = add_entry(inventory, decode_principal(record));
+  std::error_code error;
+  if (!fs::is_regular_file(record.path(), error)) return;
+  const Result<Key> key = load_key(record.path());
+  if (key && key->principal == entry.principal) entry.paths.insert(record.path());
+}
+
+void add_stored_records(KeyInventory& inventory, const fs::path& directory) {
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(directory, error)) {
+    if (path.extension() != kRecordExtension) continue;
+    const Result<std::string> text = read_file(path);
+    proto::KeyRecord record;
+    if (!text || !google::protobuf::TextFormat::ParseFromString(*text, &record) ||
+        !validate_principal(decode_principal(record))) {
+      inventory.file_errors.push_back(fmt::format("{} is no record of a key", path.string()));
+    } else if (!inventory.table.is_revoked(decode_principal(record))) {
+      add_record(inventory, record);
+    }
+  }
+}
+
 }  // namespace
+
+Result<> store_key_record(const AdminClient& client, const proto::KeyRecord& record) {
+  std::string text;
+  google::protobuf::TextFormat::PrintToString(record, &text);
+  return replace_file(get_record_directory(client) / fmt::format("{}-{:016x}{}", record.name(),
+                                                                 record.serial(), kRecordExtension),
+                      text, /*is_durable=*/true);
+}
 
 Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& request) {
   proto::AdminRequest admin_request;
@@ -34,12 +74,9 @@ Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& re
   KeyInventory inventory;
   inventory.table.merge(reply->key_report().records());
   for (const proto::KeyRecord& record : reply->key_report().records().keys()) {
-    KeyInventory::Entry& entry = add_entry(inventory, decode_principal(record));
-    std::error_code error;
-    if (!fs::is_regular_file(record.path(), error)) continue;
-    const Result<Key> key = load_key(record.path());
-    if (key && key->principal == entry.principal) entry.paths.insert(record.path());
+    add_record(inventory, record);
   }
+  add_stored_records(inventory, get_record_directory(client));
   for (const proto::KeyUse& use : reply->key_report().uses()) {
     add_entry(inventory, decode_principal(use.key()))
         .connection_counts[ClusterKeyId{use.cluster_key_id()}] = use.connection_count();

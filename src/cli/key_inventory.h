@@ -28,6 +28,9 @@ struct KeyInventory {
   std::vector<std::string> file_errors;
 };
 
+// Keeps the record of a created key beside the client's key, because a restored log may lack it.
+Result<> store_key_record(const AdminClient& client, const proto::KeyRecord& record);
+
 // Combines the control log, the leader's connections, and the key directory of the client's key.
 Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& request = {});
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
+#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -27,6 +28,22 @@ TEST(RouteServiceTest, NewLeaderServesTheSubscriptionsThatItReceivedAsAStandby) 
   FakeServer& primary = cluster.get_server(cluster.get_volume().primary);
   ASSERT_TRUE(cluster.commit(primary, cluster.request_grant(primary, FakeCluster::kRenewal), 0));
   EXPECT_EQ(Epoch{update.routes(0).epoch()}, cluster.get_volume().epoch);
+}
+
+TEST(RouteServiceTest, GatewayKeyGetsNoRouteOfAnotherHostsVolume) {
+  FakeCluster cluster;
+  cluster.create_volumes("v", 1);
+  proto::RouteUpdate update;
+  const auto client = connect_controllers(
+      cluster.world.add_host("client"), cluster.addresses,
+      derive_credential({}, {"stolen", KeyRole::kGateway}),
+      {.on_session_started = [] {},
+       .on_frame = [&](Frame& frame) { EXPECT_TRUE(frame.decode_message(update)); }});
+  cluster.wait_until([&] { return client->has_session(); });
+  client->send_to_leader(FrameType::kRouteRequest, parse_message<proto::RouteRequest>(
+                                                       "volumes: {}", cluster.get_volume().id));
+  cluster.world.run_for(1s);
+  check_known_failure(update.routes().empty(), "a route by identifier needs no attachment");
 }
 
 }  // namespace
