@@ -101,6 +101,16 @@ class Gateway:
             [*prefix, self.executable, "gateway", "--config", self.config])
         wait_until(self.is_listening, "the gateway listens")
 
+    def start_replacement(self, executable=None):
+        """Returns the old process."""
+        old_process, self.process = self.process, subprocess.Popen(
+            [executable or self.executable, "gateway", "--config", self.config, "--replace"])
+        return old_process
+
+    def replace(self, executable=None):
+        assert self.start_replacement(executable).wait(timeout=60) == 0
+        assert self.process.poll() is None
+
     def stop(self):
         self.process.terminate()
         assert self.process.wait(timeout=60) == 0

@@ -12,6 +12,7 @@ import nbd
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUDDY = Path(os.environ.get("BUDDY_EXECUTABLE", REPOSITORY / "build/release/buddy"))
+NEXT_BUDDY = BUDDY.with_name("buddy-next")  # This product with the test-only next version.
 KIB = 1024
 MIB = 1024 * KIB
 GIB = 1024 * MIB

@@ -18,11 +18,15 @@ def encode_string(text):
 
 
 class RawClient:
-    def __init__(self, socket_path):
+    def __init__(self, socket_path, sends_flags=True):
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(60)
         self.socket.connect(str(socket_path))
         self.receive_bytes(18)
+        if sends_flags:
+            self.send_flags()
+
+    def send_flags(self):
         self.socket.sendall(struct.pack(">I", 3))
 
     def __enter__(self):
@@ -49,6 +53,9 @@ class RawClient:
     def run_option(self, option, data=b""):
         """Returns whether the gateway has acknowledged it."""
         self.socket.sendall(OPTION_MAGIC + struct.pack(">II", option, len(data)) + data)
+        return self.receive_option_replies()
+
+    def receive_option_replies(self):
         while True:
             reply_type, length = struct.unpack(">12xII", self.receive_bytes(20))
             self.receive_bytes(length)

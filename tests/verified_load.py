@@ -1,13 +1,16 @@
 """A background NBD writer that remembers what the cluster has acknowledged."""
 
 import contextlib
+import json
 import random
+import subprocess
 import threading
 import time
 
 import nbd
 
 from harness import MIB, wait_until
+from nbd_tools import start_qemu_io, start_tool
 
 BLOCK_BYTES = 4096
 
@@ -92,3 +95,37 @@ def create_volumes(cluster, count, size="64M"):
     """Returns the names of `count` new volumes."""
     cluster.run("volume", "create", "disk", "--count", count, "--size", size)
     return [f"disk{index}" for index in range(count)]
+
+
+@contextlib.contextmanager
+def start_client_programs(cluster):
+    """Runs a VerifiedLoad, a verifying fio and a qemu-io, none of which reconnects.
+
+    Yields a function that checks them, and prints the longest stall since its last call.
+    """
+    for name in ("fio", "qemu"):
+        cluster.create_volume(name)
+    with VerifiedLoad(cluster, create_volumes(cluster, 6)) as load, start_tool(
+            "fio", "--name=jobs", "--ioengine=nbd", f"--uri={cluster.get_uri('fio')}", "--thread",
+            "--numjobs=2", "--size=2M", "--offset_increment=2M", "--rw=randwrite", "--iodepth=4",
+            "--bsrange=4k-64k", "--rate_iops=100", "--verify=crc32c", "--verify_backlog=32",
+            "--verify_fatal=1", "--verify_state_save=0", "--exitall_on_error", "--time_based",
+            "--runtime=1h", "--group_reporting", "--output-format=json", stdout=subprocess.PIPE
+    ) as fio, start_qemu_io(
+            f"driver=nbd,server.type=unix,server.path={cluster.socket},export=qemu") as qemu:
+        def check_clients(description):
+            load.wait_for_progress()
+            byte = qemu.read()
+            assert byte == len(descriptions) and qemu.write(byte + 1)
+            descriptions.append(description)
+            assert fio.poll() is None
+            print(f"{description}: longest stall {load.longest_stall_seconds:.2f} s")
+            load.longest_stall_seconds = 0.0
+
+        descriptions = []
+        yield check_clients
+        fio.terminate()
+        output = fio.communicate()[0]
+        (job,) = json.loads(output[output.index("{"):])["jobs"]
+        assert job["error"] == 0 and job["read"]["total_ios"] > 0
+        print(f"fio: longest write {job['write']['lat_ns']['max'] / 1e9:.2f} s")

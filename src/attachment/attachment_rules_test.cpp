@@ -32,6 +32,13 @@ class AttachmentRulesTest : public testing::Test, public TableFixture {
     EXPECT_EQ(write(open), kAllowed);
     return open;
   }
+  Outcome renew(const Outcome& open, ClientId client) {
+    Change change;
+    change.mutable_renew()->set_name(open->attachment().name());
+    change.mutable_renew()->set_generation(open->attachment().generation());
+    change.mutable_renew()->set_client(open->attachment().client());
+    return apply(change, client);
+  }
   static std::string get_refusal(const Outcome& outcome) {
     return outcome ? "no refusal" : outcome.error().message;
   }
@@ -43,6 +50,7 @@ class AttachmentRulesTest : public testing::Test, public TableFixture {
 using TokenTest = AttachmentRulesTest;
 using BareNameTest = AttachmentRulesTest;
 using HandoverTest = AttachmentRulesTest;
+using RenewalTest = AttachmentRulesTest;
 using LibraryAttachmentTest = AttachmentRulesTest;
 
 TEST_F(TokenTest, ProtectsAClientThatHasNotWritten) {
@@ -86,6 +94,31 @@ TEST_F(TokenTest, ReconnectFencesTheEarlierConnection) {
   EXPECT_EQ(write(first), kFenced);
   EXPECT_EQ(write(second), kAllowed);
   EXPECT_EQ(check_write(table, ClientId{7}, get_volume_access(*second)), kFenced);
+}
+
+TEST_F(RenewalTest, FencesTheOldProcessAndIsNoResume) {
+  const Outcome first = start_writer(kUnidentified);
+  const Outcome second = renew(first, ClientId{7});
+  EXPECT_EQ(renew(first, ClientId{7})->attachment().generation(),
+            second->attachment().generation());
+  EXPECT_FALSE(renew(first, ClientId{8}));
+  EXPECT_EQ(write(first), kFenced);
+  EXPECT_EQ(write(second), kAllowed);
+  EXPECT_FALSE(table.is_locked());
+  ASSERT_TRUE(release(second->attachment().generation()));
+  EXPECT_THAT(table.attachments(), testing::IsEmpty());
+}
+
+TEST_F(RenewalTest, RevivesNoClientThatHasLostItsAttachment) {
+  const Outcome process = start_writer(1);
+  ASSERT_TRUE(detach(process->attachment().name()));
+  EXPECT_FALSE(renew(process, ClientId{7}));
+
+  const std::string token = create_token("name: 'vm' is_preemptible: true");
+  const Outcome preempted = open_token(token, make_peer(2));
+  const Outcome current = open_token(token, make_peer(3, "b"));
+  EXPECT_FALSE(renew(preempted, ClientId{7}));
+  EXPECT_EQ(write(current), kAllowed);
 }
 
 TEST_F(TokenTest, DetachedTokenStaysDeadAfterADuplicatedAttach) {

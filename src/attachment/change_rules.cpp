@@ -122,6 +122,26 @@ class ChangeRules {
     return start_generation(**entry, peer, /*is_resume=*/false);
   }
 
+  // A6.
+  Outcome renew(const Change::Renew& request) {
+    Entry* entry = find_entry([&](const Entry& other) {
+      return other.name() == request.name() && other.generation() != 0 &&
+             other.role() != Entry::FENCED;
+    });
+    // An earlier attempt, whose reply the gateway has not awaited, has taken effect.
+    if (entry != nullptr && entry->client() == to_integer(context_.client)) return entry;
+    if (entry == nullptr ||
+        ((entry->generation() != request.generation() || entry->client() != request.client()) &&
+         !is_bug_seeded("renewal_ignores_generation"))) {
+      return make_error(ErrorCode::kFenced,
+                        "this client has lost volume '{}' to another client or a command",
+                        volume_name_);
+    }
+    entry->set_generation(table_.version());
+    entry->set_client(to_integer(context_.client));
+    return entry;
+  }
+
   // B4 and B9.
   Outcome release(const Change::Release& request) {
     Entry* entry = find_entry([&](const Entry& other) {
@@ -528,6 +548,8 @@ Outcome apply_change(proto::AttachmentTable& table, const Change& change,
       return rules.open_name(change.open_name());
     case Change::kOpenLibrary:
       return rules.open_library(change.open_library());
+    case Change::kRenew:
+      return rules.renew(change.renew());
     case Change::kRelease:
       return rules.release(change.release());
     case Change::kReportExit:

@@ -236,30 +236,34 @@ class StopCommand : public ClusterCommand {
 class RestartCommand : public ClusterCommand {
   void declare_options(OptionList& options) override {
     ClusterCommand::declare_options(options);
+    options.add("NAME", names_, "Processes, as in `cluster ps` [default: all]");
     options.add_path("--executable", executable_, "The release to start [default: this one]");
-    options.add_flag("--skip-gateways", restart_.skips_gateways,
-                     "Leave the gateways running, because a restart closes their connections");
     options.add_duration("--timeout", restart_.timeout,
                          "How long to wait until processes may stop, and until they have joined");
   }
 
   Result<> run_on(const LocalCluster& opened, const GlobalOptions& global) override {
     LocalCluster cluster = opened;
-    if (std::ranges::none_of(cluster.get_all_processes(), [&](const auto* process) {
+    const auto processes =
+        names_.empty() ? cluster.get_all_processes() : cluster.find_processes(names_);
+    RETURN_IF_ERROR(processes);
+    if (std::ranges::none_of(*processes, [&](const auto* process) {
           return cluster.get_pid(*process).has_value();
         })) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "no process of {} is running: use `buddy cluster up`", directory_);
+                        "no {}process of {} is running: use `buddy cluster up`",
+                        names_.empty() ? "" : "named ", directory_);
     }
     if (!executable_.empty()) RETURN_IF_ERROR(cluster.select_executable(executable_));
     restart_.report_progress = [last_line = std::string()](const std::string& line) mutable {
       if (std::exchange(last_line, line) != line) fmt::print(stderr, "{}\n", line);
     };
-    RETURN_IF_ERROR(restart_in_turn(cluster, restart_));
-    print_processes(global, cluster, cluster.get_all_processes());
+    RETURN_IF_ERROR(restart_in_turn(cluster, *processes, restart_));
+    print_processes(global, cluster, *processes);
     return {};
   }
 
+  std::vector<std::string> names_;
   std::string executable_;
   RestartOptions restart_;
 };

@@ -1,6 +1,7 @@
 // buddy server, controller, gateway and etcd.
 
 #include "command_line/command.h"
+#include "daemon/background_process.h"
 #include "daemon/daemons.h"
 #include "daemon/gateway_upgrade.h"
 #include "runtime/daemon_log.h"
@@ -17,6 +18,10 @@ class ServerCommand : public Command {
 
 class GatewayCommand : public Command {
   void declare_options(OptionList& options) override {
+    options.add_flag("--replace", is_replacement_,
+                     "Take over the running gateway's connections, after which that one exits");
+    options.add_flag("--detach", is_detaching_,
+                     "Continue in the background once the gateway serves, and exit with 0");
     options.add_flag(
         "--check-upgrade", is_checking_upgrade_,
         "List the clients of release 0.3.0 or earlier that will not continue, and exit");
@@ -25,7 +30,10 @@ class GatewayCommand : public Command {
   Result<> run(const GlobalOptions& global) override {
     const auto config = global.get_config_path().and_then(load_gateway_config);
     RETURN_IF_ERROR(config);
-    if (!is_checking_upgrade_) return run_gateway(*config);
+    if (!is_checking_upgrade_) {
+      if (is_detaching_) RETURN_IF_ERROR(detach_when_ready());
+      return run_gateway(*config, is_replacement_);
+    }
     const auto losses = list_upgrade_losses(config->options);
     RETURN_IF_ERROR(losses);
     for (const std::string& line : *losses) fmt::print("{}\n", line);
@@ -39,6 +47,8 @@ class GatewayCommand : public Command {
                       losses->size());
   }
 
+  bool is_replacement_ = false;
+  bool is_detaching_ = false;
   bool is_checking_upgrade_ = false;
 };
 

@@ -113,6 +113,8 @@ class NativeClient final : public Client, public ReadSessionSource {
     return open_route(route);
   }
 
+  void close_route_cache() override { route_cache_.close_file(); }
+
   void collect_metrics(MetricList& metrics) const override {
     const ClientCounters& counters = context_.counters;
     add_metric(metrics, "buddy_client_attached_volumes", "Volumes that are open.",

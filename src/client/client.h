@@ -183,6 +183,8 @@ class Client {
   virtual void request_reconnect(const std::string& name, Callback<void> callback) = 0;
   virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;
   virtual void list_volumes(Callback<std::vector<std::string>> callback) = 0;
+  // Leaves the file of route_cache_path to another process.
+  virtual void close_route_cache() {}
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };
 

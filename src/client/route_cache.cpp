@@ -69,6 +69,11 @@ void RouteCache::remove_route(VolumeId volume) {
   if (const auto entry = entries_.extract(volume)) file_->free_slot(entry.mapped().slot);
 }
 
+void RouteCache::close_file() {
+  file_.reset();
+  entries_.clear();
+}
+
 void RouteCache::load_entries(const Result<SlotFile::RecordMap>& records) {
   is_loaded_ = true;
   if (!records) {

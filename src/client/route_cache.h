@@ -25,6 +25,8 @@ class RouteCache {
   // A route without a name only updates an entry.
   void store_route(const proto::Route& route);
   void remove_route(VolumeId volume);
+  // Leaves the file to another process. Nothing is kept afterwards.
+  void close_file();
 
  private:
   struct Entry {

@@ -83,7 +83,8 @@ void VolumeSession::submit(SessionUser& user, VolumeRequest request) {
   if (request.change) {
     request.change->set_id(context_.runtime.generate_random() | 1);
     request.change->set_volume_name(name_);
-    is_data_client_ |= request.change->has_open_name() || request.change->has_open_token();
+    is_data_client_ |= request.change->has_open_name() || request.change->has_open_token() ||
+                       request.change->has_renew();
   }
   request.user = &user;
   ++user.request_count;

@@ -4,9 +4,12 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstdio>
@@ -25,6 +28,9 @@ constexpr const char* kReadyVariable = "BUDDY_CLOSE_WHEN_READY";
 constexpr int kReadyDescriptor = 3;
 constexpr Duration kReadyTimeout = 60s;
 constexpr Duration kPollInterval = 20ms;
+
+// The write end of the pipe from which the parent of detach_when_ready reads.
+int detach_descriptor = -1;
 
 Result<> redirect_descriptor(int descriptor, const std::filesystem::path& path, int flags) {
   const FileDescriptor file(open(path.c_str(), flags, 0600));
@@ -126,8 +132,40 @@ Result<> launch_processes(const std::vector<LaunchRequest>& requests) {
   return {};
 }
 
+Result<> detach_when_ready() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_file_error("create", "a pipe");
+  const FileDescriptor read_end(ends[0]);
+  const pid_t pid = fork();
+  if (pid < 0) return make_file_error("fork", "this process");
+  if (pid == 0) {
+    setsid();
+    detach_descriptor = ends[1];
+    return {};
+  }
+  close(ends[1]);
+  char byte = 0;
+  _exit(read(read_end.get(), &byte, 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
 void notify_ready() {
   if (std::getenv(kReadyVariable) != nullptr) close(kReadyDescriptor);
+  const FileDescriptor detach_pipe(std::exchange(detach_descriptor, -1));
+  if (detach_pipe.is_open()) std::ignore = write(detach_pipe.get(), "", 1);
+}
+
+// The protocol of sd_notify(3).
+void notify_main_process() {
+  const char* variable = std::getenv("NOTIFY_SOCKET");
+  const std::string_view path = variable != nullptr ? variable : "";
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.empty() || path.size() >= sizeof(address.sun_path)) return;
+  std::ranges::copy(path, std::begin(address.sun_path));
+  if (path.front() == '@') address.sun_path[0] = '\0';
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const std::string message = fmt::format("MAINPID={}", getpid());
+  sendto(sender.get(), message.data(), message.size(), 0, reinterpret_cast<sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + path.size());
 }
 
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_path) {

@@ -34,8 +34,15 @@ struct LaunchRequest {
 // Returns when each process is ready or has exited, or after a timeout.
 Result<> launch_processes(const std::vector<LaunchRequest>& requests);
 
-// Tells launch_processes that this daemon has started. Does nothing in other processes.
+// Forks, and returns only in the child. The parent exits with 0 once the child calls notify_ready,
+// or with 1 if the child exits before that. Call it before any thread starts.
+Result<> detach_when_ready();
+
+// Tells launch_processes or detach_when_ready that this daemon has started. Does nothing in other
+// processes.
 void notify_ready();
+// Tells systemd that this process is now the main one of its unit. Does nothing outside a unit.
+void notify_main_process();
 
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_path);
 // Like find_lock_holder, but omits a process that has been killed and is still exiting.

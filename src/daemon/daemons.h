@@ -10,7 +10,8 @@ namespace buddy {
 // Hands the server's roles to others before it returns.
 Result<> run_server(const ServerConfig& config);
 Result<> run_controller(const ControllerConfig& config);
-// Answers the outstanding requests before it returns.
-Result<> run_gateway(const GatewayConfig& config);
+// Answers the outstanding requests before it returns. It also returns once another process has
+// replaced it. With `is_replacement`, it replaces the running gateway of this name.
+Result<> run_gateway(const GatewayConfig& config, bool is_replacement = false);
 
 }  // namespace buddy

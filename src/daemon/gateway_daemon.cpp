@@ -2,9 +2,10 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include "daemon/background_process.h"
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
-#include "daemon/gateway_loops.h"
+#include "daemon/gateway_replacement.h"
 #include "daemon/gateway_upgrade.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
@@ -39,7 +40,7 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
 
 }  // namespace
 
-Result<> run_gateway(const GatewayConfig& config) {
+Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
   GatewayOptions options = config.options;
   options.client.description =
       fmt::format("gateway {}, {}", options.client.gateway_name, describe_own_process());
@@ -47,11 +48,28 @@ Result<> run_gateway(const GatewayConfig& config) {
       prepare_socket_paths(options.listen_addresses, config.is_group_access_enabled);
   RETURN_IF_ERROR(socket_directories);
   RETURN_IF_ERROR(create_private_directory(options.state_directory));
+  std::vector<std::string> replacement_address{get_replacement_address(options)};
+  auto state_directory = prepare_socket_paths(replacement_address, false);
+  RETURN_IF_ERROR(state_directory);
   auto loop = create_daemon_loop(config);
   RETURN_IF_ERROR(loop);
   RETURN_IF_ERROR(convert_session_files(config.options));
+  std::optional<Predecessor> predecessor;
+  if (is_replacement) {
+    std::vector<std::string> addresses = options.listen_addresses;
+    addresses.push_back(config.metrics_address);
+    auto relieved = relieve_predecessor(**loop, options.client, replacement_address[0], addresses);
+    RETURN_IF_ERROR(relieved);
+    predecessor = std::move(*relieved);
+  }
+  GatewayReplacement replacement(**loop);
   GatewayLoops gateway(**loop, options);
-  RETURN_IF_ERROR(gateway.start());
+  const auto shut_down = [&] {
+    replacement.stop_listening();
+    gateway.shut_down([&] { (*loop)->stop(); });
+  };
+  RETURN_IF_ERROR(
+      replacement.start(gateway, replacement_address[0], std::move(predecessor), shut_down));
   for (const std::string& address : options.listen_addresses) {
     const auto path = get_unix_path(address);
     if (path && config.is_group_access_enabled && chmod(path->c_str(), 0660) != 0) {
@@ -59,7 +77,12 @@ Result<> run_gateway(const GatewayConfig& config) {
     }
   }
   return run_daemon_loop(**loop, config, std::bind_front(&GatewayLoops::collect_metrics, &gateway),
-                         [&] { gateway.shut_down([&] { (*loop)->stop(); }); });
+                         shut_down, [&] {
+                           // systemd must know the new main process before the old one exits.
+                           if (is_replacement) notify_main_process();
+                           replacement.confirm_start();
+                           return true;
+                         });
 }
 
 }  // namespace buddy

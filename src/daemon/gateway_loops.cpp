@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 
 #include "client/volume_throttle.h"
+#include "common/check.h"
 #include "common/checksum.h"
 #include "common/log.h"
 
@@ -55,15 +57,63 @@ Result<> GatewayLoops::start() {
 
 void GatewayLoops::shut_down(std::function<void()> on_stopped) {
   if (std::exchange(is_stopping_, true)) return;
-  const auto count_stop = [this, on_stopped = std::move(on_stopped)] {
-    if (--running_count_ == 0) on_stopped();
-  };
-  for (Member& member : members_) {
-    if (member.loop == nullptr) continue;
-    member.loop->post([=, this, &member] {
-      member.gateway->shut_down([=, this] { main_loop_.post(count_stop); });
+  post_to_members([count_stop = make_barrier(running_count_, std::move(on_stopped))](
+                      size_t, Member& member) { member.gateway->shut_down(count_stop); });
+}
+
+void GatewayLoops::hand_over(const RecordSender& send, std::function<void()> on_released,
+                             std::function<void()> on_finished) {
+  is_being_replaced_ = true;
+  const auto count_release = make_barrier(running_count_, std::move(on_released));
+  const auto count_finish = make_barrier(running_count_, std::move(on_finished));
+  post_to_members([=](size_t index, Member& member) {
+    member.gateway->hand_over({*member.loop, std::bind_front(send, index)}, count_release,
+                              count_finish);
+  });
+}
+
+Result<> GatewayLoops::take_over(RecordSender send, std::vector<ReplacementRecord> records,
+                                 std::function<void()> on_finished) {
+  // Loop 0 gets the handshakes.
+  std::map<size_t, std::vector<proto::AnnouncedGroup>> groups_by_loop{{0, {}}};
+  for (const auto& [message, descriptors] : records) {
+    if (message.has_group()) groups_by_loop[message.loop_index()].push_back(message.group());
+  }
+  const auto count_finish = make_barrier(groups_by_loop.size(), std::move(on_finished));
+  for (const auto& [index, groups] : groups_by_loop) {
+    Member& member = members_.at(index);
+    member.on_started = [=, &member, index = index, groups = groups] {
+      member.gateway->take_over({*member.loop, std::bind_front(send, index)}, groups, count_finish);
+    };
+  }
+  RETURN_IF_ERROR(start());
+  for (const auto& [index, groups] : groups_by_loop) {
+    if (ensure_started(index)) continue;
+    return make_error(ErrorCode::kIoError, "loop {} has connections, and cannot start", index);
+  }
+  for (ReplacementRecord& record : records) {
+    if (record.message.has_connection()) deliver_record(std::move(record));
+  }
+  return {};
+}
+
+void GatewayLoops::deliver_record(ReplacementRecord record) {
+  const proto::ReplacementMessage& message = record.message;
+  if (message.has_started()) {
+    return post_to_members([message](size_t, Member& member) {
+      member.gateway->handle_replacement_record({message});
     });
   }
+  const bool is_handshake = message.has_connection() && message.connection().group_id() == 0;
+  Member& member = members_.at(is_handshake ? 0 : message.loop_index());
+  CHECK(member.loop != nullptr);
+  member.loop->post([&member, shared = std::make_shared<ReplacementRecord>(std::move(record))] {
+    member.gateway->handle_replacement_record(std::move(*shared));
+  });
+}
+
+void GatewayLoops::handle_predecessor_exit() {
+  post_to_members([](size_t, Member& member) { member.gateway->handle_predecessor_exit(); });
 }
 
 void GatewayLoops::collect_metrics(std::function<void(MetricList)> on_collected) {
@@ -91,8 +141,10 @@ bool GatewayLoops::try_move_connection(size_t source_index, Stream& stream,
       std::make_shared<FileDescriptor>(members_[source_index].loop->try_release_socket(stream));
   if (!socket->is_open()) return false;
   main_loop_.post([this, socket, connection] {
-    if (is_stopping_ || !ensure_started(connection.loop_index)) return;
-    Member& member = members_[connection.loop_index];
+    // Any loop passes a handshake to the next process, and a further one would open state files.
+    const size_t index = is_being_replaced_ ? 0 : connection.loop_index;
+    if (is_stopping_ || !ensure_started(index)) return;
+    Member& member = members_[index];
     member.loop->post([&member, socket, connection] {
       member.gateway->adopt_connection(member.loop->adopt_socket(std::move(*socket)), connection);
     });
@@ -108,6 +160,7 @@ Result<> GatewayLoops::start_on(EventLoop& loop, size_t index) {
   members_[index].loop = &loop;
   members_[index].gateway = std::move(*gateway);
   ++running_count_;
+  if (members_[index].on_started) std::exchange(members_[index].on_started, nullptr)();
   return {};
 }
 
@@ -123,6 +176,20 @@ bool GatewayLoops::ensure_started(size_t index) {
             result.error().message);
   member.thread.reset();
   return false;
+}
+
+void GatewayLoops::post_to_members(const std::function<void(size_t, Member&)>& callback) {
+  for (size_t index = 0; index < kLoopCount; ++index) {
+    Member& member = members_[index];
+    if (member.loop != nullptr) member.loop->post([=, &member] { callback(index, member); });
+  }
+}
+
+std::function<void()> GatewayLoops::make_barrier(size_t count, std::function<void()> callback) {
+  return [this, remaining_count = std::make_shared<std::atomic<size_t>>(count),
+          callback = std::move(callback)] {
+    if (--*remaining_count == 0) main_loop_.post(callback);
+  };
 }
 
 }  // namespace buddy

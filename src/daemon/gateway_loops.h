@@ -15,6 +15,9 @@ class GatewayLoops final : public LoopGroup {
  public:
   static constexpr size_t kLoopCount = 8;
 
+  // Thread-safe. Sends to the other process of a replacement.
+  using RecordSender = std::function<void(size_t loop_index, ReplacementRecord)>;
+
   static size_t get_loop_index(const std::string& volume_name);
 
   GatewayLoops(EventLoop& main_loop, GatewayOptions options);
@@ -23,6 +26,14 @@ class GatewayLoops final : public LoopGroup {
   // As in Gateway.
   void shut_down(std::function<void()> on_stopped);
   void collect_metrics(std::function<void(MetricList)> on_collected);
+
+  // As in Gateway, for all loops. take_over replaces `start`.
+  void hand_over(const RecordSender& send, std::function<void()> on_released,
+                 std::function<void()> on_finished);
+  Result<> take_over(RecordSender send, std::vector<ReplacementRecord> records,
+                     std::function<void()> on_finished);
+  void deliver_record(ReplacementRecord record);
+  void handle_predecessor_exit();
 
   size_t select_loop(const std::string& volume_name) const override {
     return get_loop_index(volume_name);
@@ -35,16 +46,23 @@ class GatewayLoops final : public LoopGroup {
     EventLoop* loop = nullptr;         // Null until it has started.
     std::unique_ptr<Gateway> gateway;  // Belongs to the thread of `loop`.
     std::unique_ptr<LoopThread> thread;
+    // Optional. Runs on `loop`, directly after `gateway` has started.
+    std::function<void()> on_started;
   };
 
   Result<> start_on(EventLoop& loop, size_t index);
   // Returns false if the loop cannot start.
   bool ensure_started(size_t index);
+  void post_to_members(const std::function<void(size_t index, Member&)>& callback);
+  // Returns a function that any thread may call. Its `count`th call runs `callback` on the main
+  // loop.
+  std::function<void()> make_barrier(size_t count, std::function<void()> callback);
 
   EventLoop& main_loop_;
   SharedRoutes routes_;
   GatewayOptions options_;
   bool is_stopping_ = false;
+  bool is_being_replaced_ = false;
   size_t running_count_ = 0;
   std::array<Member, kLoopCount> members_;
 };

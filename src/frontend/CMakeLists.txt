@@ -1,1 +1,2 @@
 add_component(frontend buddy_client)
+add_protobuf_sources(buddy_frontend)

@@ -5,6 +5,8 @@
 
 #include "common/log.h"
 #include "frontend/nbd/nbd_connection.h"
+#include "frontend/replacement/connection_receiver.h"
+#include "frontend/replacement/connection_sender.h"
 
 namespace buddy {
 namespace {
@@ -59,6 +61,7 @@ class NbdGateway final : public Gateway {
   void shut_down(std::function<void()> on_stopped) override {
     if (std::exchange(is_stopping_, true)) return;
     listeners_.clear();
+    receiver_.reset();
     on_stopped_ = std::move(on_stopped);
     stop_timer_->start(context_.options.shutdown_timeout);
     context_.markers.verify_file();
@@ -68,6 +71,31 @@ class NbdGateway final : public Gateway {
 
   void adopt_connection(std::unique_ptr<Stream> stream, const MovedConnection& moved) override {
     if (!is_stopping_) add_connection(std::move(stream)).continue_handshake(moved);
+  }
+
+  void hand_over(ReplacementLink link, std::function<void()> on_released,
+                 std::function<void()> on_finished) override {
+    receiver_.reset();
+    sender_.emplace(context_, std::move(link),
+                    ConnectionSender::Handlers{[this] { return list_handshakes(); },
+                                               std::move(on_released), std::move(on_finished)});
+  }
+
+  void take_over(ReplacementLink link, const std::vector<proto::AnnouncedGroup>& groups,
+                 std::function<void()> on_finished) override {
+    ConnectionReceiver::Handlers handlers{
+        std::bind_front(&NbdGateway::adopt_transferred, this, std::ref(link.loop)),
+        std::move(on_finished)};
+    receiver_.emplace(context_, std::move(link), groups, std::move(handlers));
+  }
+
+  void handle_replacement_record(ReplacementRecord record) override {
+    if (sender_) sender_->handle_message(record.message);
+    if (receiver_) receiver_->handle_record(std::move(record));
+  }
+
+  void handle_predecessor_exit() override {
+    if (receiver_) receiver_->handle_predecessor_exit();
   }
 
   void collect_metrics(MetricList& metrics) const override {
@@ -101,6 +129,26 @@ class NbdGateway final : public Gateway {
     add_connection(std::move(stream)).start_handshake();
   }
 
+  std::vector<TransferableConnection*> list_handshakes() {
+    std::vector<TransferableConnection*> handshakes;
+    for (auto& [number, connection] : connections_) {
+      if (connection.is_in_handshake()) handshakes.push_back(&connection);
+    }
+    return handshakes;
+  }
+
+  void adopt_transferred(EventLoop& loop, const std::shared_ptr<ConnectionGroup>& group,
+                         std::vector<ReplacementRecord> records) {
+    std::vector<NbdConnection*> adopted;
+    for (ReplacementRecord& record : records) {
+      adopted.push_back(&add_connection(loop.adopt_socket(std::move(record.descriptors.at(0)))));
+      if (group != nullptr) adopted.back()->join_group(group, record.message.connection().nbd());
+    }
+    for (size_t index = 0; index < records.size(); ++index) {
+      adopted[index]->continue_transferred(records[index].message.connection());
+    }
+  }
+
   NbdConnection& add_connection(std::unique_ptr<Stream> stream) {
     if (LoopGroup* group = context_.options.loop_group) ++group->connection_count;
     const uint64_t number = ++last_connection_number_;
@@ -129,6 +177,8 @@ class NbdGateway final : public Gateway {
   std::function<void()> on_stopped_;
   GatewayContext context_;
   std::map<uint64_t, NbdConnection> connections_;
+  std::optional<ConnectionSender> sender_;
+  std::optional<ConnectionReceiver> receiver_;
   uint64_t last_connection_number_ = 0;
   bool is_stopping_ = false;
   std::vector<std::unique_ptr<Listener>> listeners_;

@@ -11,6 +11,7 @@
 #include "common/metrics.h"
 #include "common/result.h"
 #include "frontend/loop_group.h"
+#include "frontend/replacement/replacement_link.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -61,6 +62,18 @@ class Gateway {
   // which may destroy the gateway. Later calls are ignored.
   virtual void shut_down(std::function<void()> on_stopped) = 0;
   virtual void adopt_connection(std::unique_ptr<Stream> stream, const MovedConnection& moved) = 0;
+
+  // Starts to pass the connections to the next process. The callbacks are ConnectionSender's.
+  virtual void hand_over(ReplacementLink link, std::function<void()> on_released,
+                         std::function<void()> on_finished) = 0;
+  // Starts to take `groups` from the previous process. Call it before returning to the event loop
+  // from start_gateway. The callback is ConnectionReceiver's.
+  virtual void take_over(ReplacementLink link, const std::vector<proto::AnnouncedGroup>& groups,
+                         std::function<void()> on_finished) = 0;
+  // From the other process of those two.
+  virtual void handle_replacement_record(ReplacementRecord record) = 0;
+  virtual void handle_predecessor_exit() = 0;
+
   // Includes the native client's metrics.
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };

@@ -20,6 +20,8 @@ struct GatewayContext {
   MemoryBudget memory;
   GatewayCounters counters;
   CommandQueue::Groups command_groups{};
+  // The next process decides every further open, so no handshake reads another option.
+  bool is_being_replaced = false;
 };
 
 }  // namespace buddy

@@ -117,7 +117,15 @@ class IoUringLoop final : public EventLoop {
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler on_accept) override {
-    return create_listener(context_, address, std::move(on_accept));
+    return listeners_.create_listener(context_, address, std::move(on_accept));
+  }
+
+  Result<ListenerSockets> duplicate_listeners() const override {
+    return listeners_.duplicate_sockets();
+  }
+  void release_listeners() override { listeners_.release_sockets(); }
+  void inherit_listeners(ListenerSockets sockets) override {
+    listeners_.inherit_sockets(std::move(sockets));
   }
 
   std::unique_ptr<Stream> connect(const std::string& address) override {
@@ -130,6 +138,10 @@ class IoUringLoop final : public EventLoop {
   }
 
   FileDescriptor try_release_socket(Stream& stream) override { return try_take_socket(stream); }
+
+  FileDescriptor try_seize_socket(Stream& stream, std::string& output) override {
+    return try_take_socket(stream, output);
+  }
 
   std::unique_ptr<Stream> adopt_socket(FileDescriptor socket) override {
     return create_accepted_stream(context_, std::move(socket));
@@ -238,6 +250,7 @@ class IoUringLoop final : public EventLoop {
   std::atomic<bool> is_stop_requested_ = false;
   std::function<void()> on_termination_;
   Resolver resolver_;
+  ListenerTable listeners_;
   std::mt19937_64 random_;
   Duration polling_time_{};
   MonotonicTime iteration_time_;

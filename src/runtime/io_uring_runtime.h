@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "common/result.h"
@@ -8,6 +9,9 @@
 #include "runtime/runtime.h"
 
 namespace buddy {
+
+// Listening sockets, by get_listener_key of their addresses.
+using ListenerSockets = std::map<std::string, FileDescriptor>;
 
 // The production runtime. Create, run and destroy it on one thread, and destroy every object that
 // it created first. Only `stop` and `post` may be called from other threads.
@@ -27,7 +31,21 @@ class EventLoop : public Runtime {
   // paused. The result is closed while the stream still sends or receives.
   virtual FileDescriptor try_release_socket(Stream& stream) = 0;
   virtual std::unique_ptr<Stream> adopt_socket(FileDescriptor socket) = 0;
+  // Like try_release_socket, but the stream stops sending for good, and its unsent bytes move to
+  // `output`. So it does not depend on the peer.
+  virtual FileDescriptor try_seize_socket(Stream& stream, std::string& output) = 0;
+
+  // These three pass this loop's listeners to another process.
+  virtual Result<ListenerSockets> duplicate_listeners() const = 0;
+  // The listeners stop accepting, and their sockets and socket files outlast them. A connection
+  // that the kernel has already accepted still reaches its handler.
+  virtual void release_listeners() = 0;
+  // `listen` uses these instead of binding. The unused ones of an earlier call are closed.
+  virtual void inherit_listeners(ListenerSockets sockets) = 0;
 };
+
+// The address, with the canonical path if it is that of a Unix socket.
+std::string get_listener_key(const std::string& address);
 
 // Also raises the process's soft limit on open files to the hard limit.
 Result<std::unique_ptr<EventLoop>> create_event_loop();

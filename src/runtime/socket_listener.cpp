@@ -1,9 +1,13 @@
 #include "runtime/socket_listener.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
 #include "common/log.h"
+#include "runtime/file_system.h"
 #include "runtime/socket_stream.h"
 
 namespace buddy {
@@ -12,6 +16,8 @@ namespace {
 constexpr Duration kAcceptRetryDelay = 100ms;
 // The kernel caps this at net.core.somaxconn.
 constexpr int kBacklog = 65535;
+
+}  // namespace
 
 // The state of a listener, which the request in flight keeps alive after the listener is destroyed.
 class Acceptor : public std::enable_shared_from_this<Acceptor> {
@@ -25,15 +31,24 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
         retry_timer_(context.timers.create_timer([this] { start_accepting(); })) {}
 
   void start_accepting() {
-    if (is_closed_ || accept_.is_in_flight()) return;
+    if (is_closed_ || is_released_ || accept_.is_in_flight()) return;
     context_.ring->start(accept_, shared_from_this(), [&](io_uring_sqe* entry) {
       io_uring_prep_multishot_accept(entry, socket_.get(), nullptr, nullptr, SOCK_CLOEXEC);
     });
   }
 
+  bool is_closed() const { return is_closed_; }
+  int get_socket() const { return socket_.get(); }
+
+  void release_socket() {
+    is_released_ = true;
+    context_.ring->cancel(accept_);
+  }
+
   void close() {
     is_closed_ = true;
     retry_timer_->stop();
+    if (is_released_) return;
     if (const auto path = get_unix_path(address_)) unlink(path->c_str());
     shutdown(socket_.get(), SHUT_RDWR);  // Frees the port at once.
     context_.ring->cancel(accept_);
@@ -42,7 +57,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
  private:
   void finish_accepting(int result) {
     FileDescriptor accepted(result);
-    if (is_closed_) return;
+    if (is_closed_ || result == -ECANCELED) return;
     if (!accepted.is_open()) {
       log_event(LogLevel::kWarning, "accept_failed", "address={} error=\"{}\"", address_,
                 describe_errno(-result));
@@ -58,8 +73,11 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   Runtime::AcceptHandler on_accept_;
   std::unique_ptr<Timer> retry_timer_;
   bool is_closed_ = false;
+  bool is_released_ = false;  // Another process uses the socket.
   RingOperation accept_{[this](const Completion& done) { finish_accepting(done.result); }};
 };
+
+namespace {
 
 class SocketListener final : public Listener {
  public:
@@ -99,17 +117,14 @@ int bind_and_listen(const FileDescriptor& socket, const std::string& address,
   return listen(socket.get(), kBacklog) == 0 ? 0 : errno;
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Listener>> create_listener(LoopContext& context, const std::string& address,
-                                                  Runtime::AcceptHandler on_accept) {
+Result<FileDescriptor> bind_socket(Ring& ring, const std::string& address) {
   const Resolution resolution = resolve_address(address);
   if (!resolution) return tl::unexpected(resolution.error());
 
   FileDescriptor socket;
   int error_number = 0;
   for (const SocketAddress& resolved : *resolution) {
-    retry_until_released(*context.ring, [&] {
+    retry_until_released(ring, [&] {
       socket = create_socket(resolved.get_family());
       error_number = socket.is_open() ? bind_and_listen(socket, address, resolved) : errno;
       return error_number != EADDRINUSE;
@@ -117,16 +132,55 @@ Result<std::unique_ptr<Listener>> create_listener(LoopContext& context, const st
     if (error_number != EADDRNOTAVAIL && error_number != EAFNOSUPPORT) break;
   }
   if (error_number == EAFNOSUPPORT && address.starts_with("[::]:")) {
-    return create_listener(context,
-                           join_address("0.0.0.0", parse_host_and_port(address).value().port),
-                           std::move(on_accept));
+    return bind_socket(ring, join_address("0.0.0.0", parse_host_and_port(address).value().port));
   }
   if (error_number != 0) {
     return make_error(error_number == EADDRINUSE ? ErrorCode::kAlreadyExists : ErrorCode::kIoError,
                       "cannot listen on {}: {}", address, describe_errno(error_number));
   }
-  return std::make_unique<SocketListener>(
-      std::make_shared<Acceptor>(context, address, std::move(socket), std::move(on_accept)));
+  return socket;
+}
+
+}  // namespace
+
+std::string get_listener_key(const std::string& address) {
+  const std::optional<std::string> path = get_unix_path(address);
+  if (!path) return address;
+  std::error_code error;
+  const std::filesystem::path canonical = std::filesystem::weakly_canonical(*path, error);
+  return error ? address : "unix:" + canonical.string();
+}
+
+Result<std::unique_ptr<Listener>> ListenerTable::create_listener(LoopContext& context,
+                                                                 const std::string& address,
+                                                                 Runtime::AcceptHandler on_accept) {
+  const std::string key = get_listener_key(address);
+  auto inherited = inherited_sockets_.extract(key);
+  Result<FileDescriptor> socket =
+      inherited ? std::move(inherited.mapped()) : bind_socket(*context.ring, address);
+  RETURN_IF_ERROR(socket);
+  const auto acceptor =
+      std::make_shared<Acceptor>(context, address, std::move(*socket), std::move(on_accept));
+  std::erase_if(acceptors_, [](const auto& entry) { return entry.second.expired(); });
+  acceptors_.emplace(key, acceptor);
+  return std::make_unique<SocketListener>(acceptor);
+}
+
+Result<ListenerSockets> ListenerTable::duplicate_sockets() const {
+  ListenerSockets sockets;
+  for (const auto& [key, entry] : acceptors_) {
+    const std::shared_ptr<Acceptor> acceptor = entry.lock();
+    if (acceptor == nullptr || acceptor->is_closed()) continue;
+    sockets[key] = FileDescriptor(fcntl(acceptor->get_socket(), F_DUPFD_CLOEXEC, 0));
+    if (!sockets[key].is_open()) return make_file_error("duplicate the socket of", key);
+  }
+  return sockets;
+}
+
+void ListenerTable::release_sockets() {
+  for (const auto& [key, entry] : std::exchange(acceptors_, {})) {
+    if (const std::shared_ptr<Acceptor> acceptor = entry.lock()) acceptor->release_socket();
+  }
 }
 
 }  // namespace buddy

@@ -135,6 +135,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return is_idle ? std::move(socket_) : FileDescriptor();
   }
 
+  FileDescriptor try_take_socket(std::string& output) {
+    if (!std::exchange(is_send_stopped_, true)) context_.ring->cancel(send_);
+    if (state_ != State::kConnected || receive_.is_in_flight() || send_.is_in_flight()) {
+      return FileDescriptor();
+    }
+    while (get_unsent_bytes() > 0) {
+      const iovec front = send_queue_.get_front().front();
+      output.append(static_cast<const char*>(front.iov_base), front.iov_len);
+      send_queue_.consume(front.iov_len);
+    }
+    return std::move(socket_);
+  }
+
   // No handler runs afterwards.
   void close() {
     failure_timer_.reset();
@@ -279,6 +292,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start_sending() {
     if (state_ != State::kConnected || send_.is_in_flight() || get_unsent_bytes() == 0) return;
+    if (is_send_stopped_) return;
     if (send_deadline_ != MonotonicTime::max() && read_clock() > send_deadline_) {
       return fail({ErrorCode::kTimeout, fmt::format("send deadline passed for {}", peer_name_)});
     }
@@ -296,7 +310,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void finish_sending(int result) {
     if (state_ == State::kClosed) return;
-    if (result == -EAGAIN) result = 0;
+    if (result == -EAGAIN || (result == -ECANCELED && is_send_stopped_)) result = 0;
     if (result < 0) return fail_transfer(-result);
     send_queue_.consume(result);
     has_send_backlog_ = get_unsent_bytes() > 0;
@@ -352,6 +366,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RingOperation receive_{[this](const Completion& done) { finish_receiving(done); }};
 
   SendQueue send_queue_;
+  bool is_send_stopped_ = false;
   bool has_send_backlog_ = false;  // The last send left bytes in send_queue_.
   MonotonicTime send_deadline_ = MonotonicTime::max();
   std::unique_ptr<Timer> send_timer_;
@@ -365,7 +380,7 @@ class SocketStream final : public Stream {
       : connection_(std::move(connection)) {}
   ~SocketStream() override { connection_->close(); }
 
-  FileDescriptor try_take_socket() { return connection_->try_take_socket(); }
+  Connection& get_connection() const { return *connection_; }
 
   void set_handlers(Handlers handlers) override { connection_->set_handlers(std::move(handlers)); }
   void send(Buffer buffer) override {
@@ -434,7 +449,11 @@ std::unique_ptr<Stream> create_accepted_stream(LoopContext& context, FileDescrip
 }
 
 FileDescriptor try_take_socket(Stream& stream) {
-  return dynamic_cast<SocketStream&>(stream).try_take_socket();
+  return dynamic_cast<SocketStream&>(stream).get_connection().try_take_socket();
+}
+
+FileDescriptor try_take_socket(Stream& stream, std::string& output) {
+  return dynamic_cast<SocketStream&>(stream).get_connection().try_take_socket(output);
 }
 
 std::unique_ptr<Stream> connect_stream(LoopContext& context, Resolver& resolver,

@@ -10,6 +10,7 @@ set(sources
     admin/cluster_settings.cpp control/state/settings.cpp daemon/background_process.cpp
     daemon/daemon_config.cpp daemon/daemon_loop.cpp daemon/gateway_daemon.cpp
     daemon/former_sessions.cpp daemon/gateway_loops.cpp daemon/gateway_upgrade.cpp
+    daemon/gateway_predecessor.cpp daemon/gateway_replacement.cpp daemon/replacement_channel.cpp
     daemon/http/http_server.cpp
     daemon/http/metrics_endpoint.cpp daemon/loop_thread.cpp etcd/launcher/tls_files.cpp)
 list(TRANSFORM sources PREPEND ${PROJECT_SOURCE_DIR}/src/)

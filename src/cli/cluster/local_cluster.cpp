@@ -157,7 +157,10 @@ Result<LocalCluster::ProcessList> LocalCluster::find_processes(
 }
 
 std::optional<pid_t> LocalCluster::get_pid(const ProcessSpecification& process) const {
-  return find_running_process(get_lock_path(process));
+  for (const fs::path& path : get_lock_paths(process)) {
+    if (const auto pid = find_running_process(path)) return pid;
+  }
+  return std::nullopt;
 }
 
 fs::path LocalCluster::get_data_directory(const ProcessSpecification& process) const {
@@ -169,8 +172,15 @@ fs::path LocalCluster::get_log_path(const ProcessSpecification& process) const {
   return get_log_directory() / (process.name + ".log");
 }
 
-fs::path LocalCluster::get_lock_path(const ProcessSpecification& process) const {
-  return directory_ / "run" / (process.name + ".lock");
+std::array<fs::path, 2> LocalCluster::get_lock_paths(const ProcessSpecification& process) const {
+  const std::string path = directory_ / "run" / process.name;
+  return {path + ".lock", path + ".second-lock"};
+}
+
+size_t LocalCluster::count_held_locks(const ProcessSpecification& process) const {
+  return std::ranges::count_if(get_lock_paths(process), [](const fs::path& path) {
+    return find_lock_holder(path).has_value();
+  });
 }
 
 Result<> LocalCluster::select_executable(const fs::path& executable) {
@@ -206,6 +216,30 @@ Result<LocalCluster::ProcessList> LocalCluster::start(
   return stopped;
 }
 
+Result<> LocalCluster::replace_gateway(const ProcessSpecification& gateway,
+                                       Duration timeout) const {
+  const auto wait_for_one_process = [&]() -> Result<> {
+    if (wait_until([&] { return count_held_locks(gateway) < 2; }, timeout)) return {};
+    return make_error(ErrorCode::kTimeout,
+                      "after {}, the old process of {} still serves a volume that is unavailable; "
+                      "it exits once that has returned",
+                      format_duration(timeout), gateway.name);
+  };
+  RETURN_IF_ERROR(wait_for_one_process());
+  const std::optional<pid_t> old_pid = get_pid(gateway);
+  {
+    auto lock = lock_directory(directory_);
+    RETURN_IF_ERROR(lock);
+    send_signal({&gateway}, SIGCONT);
+    RETURN_IF_ERROR(launch({&gateway}, {"--replace"}));
+  }
+  RETURN_IF_ERROR(wait_for_one_process());
+  if (const auto pid = get_pid(gateway); pid && pid != old_pid) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the new process of {} has exited; {} ends with: {}", gateway.name,
+                    get_log_path(gateway).string(), read_last_line(get_log_path(gateway)));
+}
+
 Result<> LocalCluster::launch(const ProcessList& processes,
                               const std::vector<std::string>& extra_arguments) const {
   RETURN_IF_ERROR(create_private_directory(get_log_directory()));
@@ -221,7 +255,8 @@ Result<> LocalCluster::launch(const ProcessList& processes,
                          get_config_path(get_config_directory(), *process)};
     request.arguments.insert(request.arguments.end(), extra_arguments.begin(),
                              extra_arguments.end());
-    request.lock_path = get_lock_path(*process);
+    const auto [first_lock, second_lock] = get_lock_paths(*process);
+    request.lock_path = find_lock_holder(first_lock) ? second_lock : first_lock;
     request.log_path = get_log_path(*process);
     // An etcd member may have to wait for the others.
     request.is_readiness_reported = process->role != Role::kEtcd;
@@ -237,7 +272,9 @@ Result<> LocalCluster::launch(const ProcessList& processes,
 
 void LocalCluster::send_signal(const ProcessList& processes, int signal_number) const {
   for (const ProcessSpecification* process : processes) {
-    if (const auto pid = find_lock_holder(get_lock_path(*process))) kill(*pid, signal_number);
+    for (const fs::path& path : get_lock_paths(*process)) {
+      if (const auto pid = find_lock_holder(path)) kill(*pid, signal_number);
+    }
   }
 }
 
@@ -245,9 +282,8 @@ bool LocalCluster::wait_for_exit(const ProcessList& processes, Duration timeout)
   ProcessList remaining = processes;
   return wait_until(
       [&] {
-        std::erase_if(remaining, [&](const auto* process) {
-          return !find_lock_holder(get_lock_path(*process));
-        });
+        std::erase_if(remaining,
+                      [&](const auto* process) { return count_held_locks(*process) == 0; });
         return remaining.empty();
       },
       timeout);

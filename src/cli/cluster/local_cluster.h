@@ -11,6 +11,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -48,6 +49,9 @@ class LocalCluster {
   // Starts those that are not running, with `extra_arguments`, and returns them.
   Result<ProcessList> start(const ProcessList& processes,
                             const std::vector<std::string>& extra_arguments = {}) const;
+  // Starts a new process of a running gateway, and waits for up to `timeout` until that has taken
+  // over every connection.
+  Result<> replace_gateway(const ProcessSpecification& gateway, Duration timeout) const;
   // Sends SIGTERM, then SIGKILL after `timeout`. Resumes paused processes for that.
   Result<> stop(const ProcessList& processes, Duration timeout) const;
   // Stops everything in an order that causes no failover and no re-copy.
@@ -62,7 +66,9 @@ class LocalCluster {
   LocalCluster(std::filesystem::path directory, Topology topology)
       : directory_(std::move(directory)), topology_(std::move(topology)) {}
 
-  std::filesystem::path get_lock_path(const ProcessSpecification& process) const;
+  // A running process holds one of them. The two processes of a gateway's replacement hold both.
+  std::array<std::filesystem::path, 2> get_lock_paths(const ProcessSpecification& process) const;
+  size_t count_held_locks(const ProcessSpecification& process) const;
   Result<> write_shared_files() const;
   Result<> launch(const ProcessList& processes,
                   const std::vector<std::string>& extra_arguments) const;

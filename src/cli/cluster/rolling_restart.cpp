@@ -15,10 +15,11 @@ using ProcessList = LocalCluster::ProcessList;
 constexpr Duration kStopTimeout = 60s;
 
 // In the order of Role.
-std::vector<ProcessList> group_running_processes(const LocalCluster& cluster, bool skips_gateways) {
+std::vector<ProcessList> group_running_processes(const LocalCluster& cluster,
+                                                 const ProcessList& processes) {
   std::map<std::pair<Role, std::string>, ProcessList> groups;
-  for (const ProcessSpecification* process : cluster.get_all_processes()) {
-    if (!cluster.get_pid(*process) || (skips_gateways && process->role == Role::kGateway)) continue;
+  for (const ProcessSpecification* process : processes) {
+    if (!cluster.get_pid(*process)) continue;
     const bool is_server = process->role == Role::kServer;
     groups[{process->role, is_server ? process->zone + "/" + process->rack : process->name}]
         .push_back(process);
@@ -31,13 +32,15 @@ std::vector<ProcessList> group_running_processes(const LocalCluster& cluster, bo
 
 Result<> restart_group(const LocalCluster& cluster, AdminClient& client, const ProcessList& group,
                        const RestartOptions& options) {
+  if (const ProcessSpecification& first = *group.front(); first.role == Role::kGateway) {
+    options.report_progress("replacing " + first.name);
+    RETURN_IF_ERROR(cluster.replace_gateway(first, options.timeout));
+    return wait_until_ready(cluster, group, options.timeout);
+  }
   proto::CheckStop selection;
   for (const ProcessSpecification* process : group) selection.add_names(process->name);
-  if (group.front()->role != Role::kGateway) {
-    RETURN_IF_ERROR(
-        wait_for_stop_verdict(client, selection, options.timeout, options.report_progress)
-            .and_then(check_stop_verdict));
-  }
+  RETURN_IF_ERROR(wait_for_stop_verdict(client, selection, options.timeout, options.report_progress)
+                      .and_then(check_stop_verdict));
   options.report_progress(fmt::format("restarting {}", fmt::join(selection.names(), " ")));
   RETURN_IF_ERROR(cluster.stop(group, kStopTimeout));
   RETURN_IF_ERROR(cluster.start(group));
@@ -46,10 +49,11 @@ Result<> restart_group(const LocalCluster& cluster, AdminClient& client, const P
 
 }  // namespace
 
-Result<> restart_in_turn(const LocalCluster& cluster, const RestartOptions& options) {
+Result<> restart_in_turn(const LocalCluster& cluster, const ProcessList& processes,
+                         const RestartOptions& options) {
   auto client = AdminClient::connect(cluster.get_client_config_path());
   RETURN_IF_ERROR(client);
-  for (const ProcessList& group : group_running_processes(cluster, options.skips_gateways)) {
+  for (const ProcessList& group : group_running_processes(cluster, processes)) {
     RETURN_IF_ERROR(restart_group(cluster, **client, group, options));
   }
   return {};

@@ -107,6 +107,12 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
   }
   if (gateway_names_.try_emplace(connection, process.name()).first->second != process.name())
     return;
+  // Both processes of a replacement report, and the one with the older connection will exit.
+  if (const auto known = gateways_.find(process.name()); known != gateways_.end() &&
+                                                         is_connected(known->second) &&
+                                                         connection < known->second.connection) {
+    return;
+  }
   // A gateway's key vouches for nothing else.
   Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
   entry.process.set_role("gateway");

@@ -22,6 +22,12 @@ ConnectionGroupTable::GroupList ConnectionGroupTable::list_groups(const OpenVolu
   return entry == groups_.end() ? GroupList() : entry->second;
 }
 
+ConnectionGroupTable::GroupList ConnectionGroupTable::list_all_groups() const {
+  GroupList all;
+  for (const auto& [volume, groups] : groups_) all.insert(all.end(), groups.begin(), groups.end());
+  return all;
+}
+
 std::shared_ptr<ConnectionGroup> ConnectionGroupTable::add_group(ConnectionGroup group) {
   CHECK(group.state == State::kOpening);
   CHECK(group.marker != nullptr || !group.name.needs_marker());
@@ -39,7 +45,8 @@ std::shared_ptr<ConnectionGroup> ConnectionGroupTable::add_group(ConnectionGroup
 void ConnectionGroupTable::finish_group(const std::shared_ptr<ConnectionGroup>& group) {
   CHECK(group->state == State::kOpening || group->state == State::kOpen);
   CHECK(group->connections.empty());
-  if (!group->attachment || (group->is_broken && !is_bug_seeded("close_releases_attachment"))) {
+  if (!group->attachment || group->is_transferred ||
+      (group->is_broken && !is_bug_seeded("close_releases_attachment"))) {
     return remove_group(*group);
   }
   group->state = State::kReleasing;
@@ -60,9 +67,7 @@ void ConnectionGroupTable::close_connections(const ConnectionGroup& group,
 void ConnectionGroupTable::remove_group(ConnectionGroup& group) {
   group.state = State::kEnded;
   group.release.reset();
-  // The primary keeps an attachment that was resumed.
-  const bool was_resumed = group.attachment && group.attachment->was_resumed();
-  if (group.marker != nullptr) markers_.end_use(group.marker, group.is_broken || was_resumed);
+  if (group.marker != nullptr) markers_.end_use(group.marker, group.may_client_return());
   const std::function<void()> on_ended = std::exchange(group.on_ended, nullptr);
   const auto entry = groups_.find(group.volume.get());
   std::erase_if(entry->second, [&](const auto& other) { return other.get() == &group; });
@@ -103,6 +108,12 @@ void ExportHandle::disconnect(const std::function<void()>& on_released) {
 void ExportHandle::handle_close() {
   if (std::erase(group_->connections, &connection_) == 0) return;
   group_->is_broken = true;
+  if (group_->connections.empty()) groups_.finish_group(group_);
+}
+
+void ExportHandle::handle_transfer() {
+  CHECK_EQ(std::erase(group_->connections, &connection_), 1U);
+  group_->is_transferred = true;
   if (group_->connections.empty()) groups_.finish_group(group_);
 }
 

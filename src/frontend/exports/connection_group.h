@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "frontend/exports/export_name.h"
 #include "frontend/exports/marker_table.h"
@@ -21,8 +22,13 @@ struct ConnectionGroup {
     kEnded,
   };
 
+  // Whether the marker must outlast the group. The primary keeps an attachment that was resumed.
+  bool may_client_return() const { return is_broken || (attachment && attachment->was_resumed()); }
+
   State state = State::kOpening;
-  ExportName name;
+  std::string export_name;
+  ExportName name;              // Parsed from export_name.
+  uint64_t rollback_count = 0;  // The volume's at the open.
   std::optional<ProcessId> process;
   std::shared_ptr<OpenVolume> volume;           // Null for a snapshot.
   std::shared_ptr<MarkerTable::Marker> marker;  // May be null unless the name needs one.
@@ -34,6 +40,8 @@ struct ConnectionGroup {
   std::vector<PeerConnection*> connections;
   // A connection has ended without a disconnect command of its guest, which may therefore return.
   bool is_broken = false;
+  // A connection has moved to the gateway's next process, which ends the attachment.
+  bool is_transferred = false;
   std::unique_ptr<RetriedChange> release;  // Only in kReleasing.
   std::function<void()> on_ended;
 };
@@ -48,6 +56,12 @@ class ConnectionGroupTable {
 
   bool is_empty() const { return groups_.empty(); }
   GroupList list_groups(const OpenVolume& volume) const;
+  GroupList list_all_groups() const;
+
+  // Between these calls, the gateway's previous process has a group of `path`, which no list shows.
+  void begin_awaiting(const std::string& path) { awaited_paths_.insert(path); }
+  void end_awaiting(const std::string& path) { awaited_paths_.extract(path); }
+  bool is_awaited(const std::string& path) const { return awaited_paths_.contains(path); }
 
   // `group` is in kOpening.
   std::shared_ptr<ConnectionGroup> add_group(ConnectionGroup group);
@@ -63,6 +77,7 @@ class ConnectionGroupTable {
   MarkerTable& markers_;
   const std::function<void()> on_group_ended_;
   std::map<const OpenVolume*, GroupList> groups_;
+  std::multiset<std::string> awaited_paths_;
 };
 
 // One connection's membership of a group.
@@ -85,6 +100,8 @@ class ExportHandle {
   void disconnect(const std::function<void()>& on_released = [] {});
   // The connection has closed. Does nothing after disconnect.
   void handle_close();
+  // The connection has moved to the gateway's next process.
+  void handle_transfer();
   // A request has failed, and may still take effect. Its client may repeat it only in a new
   // generation, so this closes every connection of the group.
   void abort_connections(std::string_view reason) const {

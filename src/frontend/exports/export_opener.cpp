@@ -51,8 +51,9 @@ class ExportOpener::Opening {
           check_self_attach(context_.options.client.credential.get_key()->principal);
       if (!right) return fail(right.error());
     }
-    if (name_.may_have_markers() && context_.markers.is_loading()) {
-      return poll_again(&Opening::resolve_name);
+    if ((name_.may_have_markers() && context_.markers.is_loading()) ||
+        context_.groups.is_awaited(name_.path)) {
+      return is_client_waiting() ? poll_again(&Opening::resolve_name) : abandon();
     }
     if (name_.may_have_markers() && !context_.markers.get_load_result()) {
       return fail(context_.markers.get_load_result().error());
@@ -62,6 +63,11 @@ class ExportOpener::Opening {
           name_.path, continue_with<SnapshotInfo>(&Opening::check_snapshot));
     }
     open_volume();
+  }
+
+  void cancel(const Error& error) {
+    if (group_ != nullptr) group_->is_broken = peer_.process.has_value();
+    fail(error);
   }
 
  private:
@@ -201,7 +207,10 @@ class ExportOpener::Opening {
   }
 
   void start_group(Step step) {
-    ConnectionGroup group{.name = name_, .process = peer_.process};
+    ConnectionGroup group{.export_name = request_.export_name,
+                          .name = name_,
+                          .rollback_count = identity_.version,
+                          .process = peer_.process};
     if (!name_.is_snapshot()) group.volume = volume_;
     if (name_.needs_marker()) {
       group.marker = context_.markers.begin_use(
@@ -376,6 +385,10 @@ void ExportOpener::open_export(OpenRequest request) {
   Opening& started = *opening;
   openings_.emplace(&started, std::move(opening));
   started.resolve_name();
+}
+
+void ExportOpener::cancel_opens(const Error& error) {
+  while (!openings_.empty()) openings_.begin()->second->cancel(error);
 }
 
 }  // namespace buddy

@@ -44,6 +44,9 @@ class ExportOpener {
   ~ExportOpener();
 
   void open_export(OpenRequest request);
+  bool has_opens() const { return !openings_.empty(); }
+  // Fails the opens in progress. As after a timeout, their changes may still take effect.
+  void cancel_opens(const Error& error);
 
  private:
   class Opening;

@@ -59,6 +59,7 @@ MarkerTable::MarkerTable(Runtime& runtime, Client& client)
 Result<> MarkerTable::open_file(const std::string& path) {
   auto file = SlotFile::open(runtime_, path, [this](const Result<SlotFile::RecordMap>& records) {
     load_result_ = load_markers(records);
+    continued_markers_.clear();
     if (*load_result_) return verify_timer_->start(kVerifyInterval);
     std::string& message = load_result_->error().message;
     message += "; stop this gateway's clients that have no token, delete the file and restart it";
@@ -72,6 +73,18 @@ Result<> MarkerTable::open_file(const std::string& path) {
   }
   file_ = std::move(*file);
   return {};
+}
+
+void MarkerTable::close_file(const std::function<void()>& on_closed) {
+  verify_file();
+  for (const auto& [key, marker] : std::exchange(markers_, {})) {
+    *marker = {.state = State::kRemoved};
+  }
+  load_result_ = make_error(ErrorCode::kUnavailable, "the gateway has been replaced");
+  file_->call_when_durable([this, on_closed](const Result<>&) {
+    file_.reset();
+    on_closed();
+  });
 }
 
 Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
@@ -90,6 +103,13 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
       file_->call_when_durable([this, slot = slot](const Result<>& result) {
         if (result) file_->free_slot(slot);
       });
+      continue;
+    }
+    if (auto continued = continued_markers_.extract({record->export_name, record->process})) {
+      marker = std::move(continued.mapped());
+      marker->record = *record;
+      marker->slot = slot;
+      marker->state = State::kInUse;
       continue;
     }
     marker = std::make_shared<Marker>(
@@ -177,6 +197,16 @@ std::shared_ptr<MarkerTable::Marker> MarkerTable::begin_use(const MarkerRecord& 
   marker->exit_watch.reset();
   marker->exit_report.reset();
   file_->store_record(marker->slot, encode_marker(record));
+  return marker;
+}
+
+std::shared_ptr<MarkerTable::Marker> MarkerTable::continue_use(
+    const std::string& name, const std::optional<ProcessId>& process, bool may_client_return) {
+  CHECK(is_loading());
+  std::shared_ptr<Marker>& marker = continued_markers_[{name, process}];
+  if (marker == nullptr) marker = std::make_shared<Marker>(Marker{.state = State::kRemoved});
+  marker->may_client_return = may_client_return;
+  ++marker->use_count;
   return marker;
 }
 

@@ -38,9 +38,12 @@ class MarkerTable {
 
   MarkerTable(Runtime& runtime, Client& client);
 
-  // Starts to load the file. Call no other method while is_loading().
+  // Starts to load the file. While is_loading(), call no other method but continue_use.
   Result<> open_file(const std::string& path);
   bool is_loading() const { return !load_result_; }
+  // Forgets the markers, and leaves the file to another process once it is durable. Then runs
+  // `on_closed`, possibly inside this call. The table is unusable afterwards.
+  void close_file(const std::function<void()>& on_closed);
   // After a failure, the markers are unknown, so no name that needs one may be opened.
   const Result<>& get_load_result() const { return load_result_.value(); }
   bool is_usable() const { return !is_loading() && get_load_result().has_value(); }
@@ -62,6 +65,11 @@ class MarkerTable {
 
   // Requires that check_peer succeeds. Call end_use for the result.
   std::shared_ptr<Marker> begin_use(const MarkerRecord& record);
+  // Like begin_use, for a use that the gateway's previous process has begun. Requires is_loading().
+  // The marker stays in kRemoved if the file lacks it.
+  std::shared_ptr<Marker> continue_use(const std::string& name,
+                                       const std::optional<ProcessId>& process,
+                                       bool may_client_return);
   void end_use(const std::shared_ptr<Marker>& marker, bool may_client_return);
   // For a marker in use: no `unlock` up to this observation concerns its client.
   void record_check(Marker& marker, const UnlockState& current);
@@ -85,6 +93,7 @@ class MarkerTable {
   std::unique_ptr<SlotFile> file_;
   std::optional<Result<>> load_result_;
   std::map<Key, std::shared_ptr<Marker>> markers_;
+  std::map<Key, std::shared_ptr<Marker>> continued_markers_;  // Only while is_loading().
   // Those that have the report of an exit in flight.
   std::list<std::shared_ptr<OpenVolume>> reporting_volumes_;
   const std::unique_ptr<Timer> verify_timer_;

@@ -71,11 +71,13 @@ proto::ProcessIdentity encode_process(const ProcessId& process) {
   return encoded;
 }
 
+ProcessId decode_process(const proto::ProcessIdentity& encoded) {
+  return {encoded.boot_hash(), encoded.pid_namespace(), encoded.pid(), encoded.start_ticks()};
+}
+
 std::optional<ProcessId> get_attached_process(const proto::Attachment& attachment) {
   if (!attachment.has_process()) return std::nullopt;
-  const proto::ProcessIdentity& process = attachment.process();
-  return ProcessId{process.boot_hash(), process.pid_namespace(), process.pid(),
-                   process.start_ticks()};
+  return decode_process(attachment.process());
 }
 
 }  // namespace buddy

@@ -27,8 +27,11 @@ struct Peer {
 Peer classify_peer(const PeerIdentity& identity, const std::vector<std::string>& direct_clients);
 
 proto::ProcessIdentity encode_process(const ProcessId& process);
+ProcessId decode_process(const proto::ProcessIdentity& encoded);
 // Empty if the attachment has no process.
 std::optional<ProcessId> get_attached_process(const proto::Attachment& attachment);
+
+class TransferableConnection;
 
 class PeerConnection {
  public:
@@ -42,6 +45,9 @@ class PeerConnection {
   // Logs the reason and closes. Calls ExportHandle::handle_close before it returns, unless the
   // client has sent a disconnect command.
   virtual void close_with_error(std::string_view reason) = 0;
+
+  // Null if a replacement of the gateway closes this connection.
+  TransferableConnection* transferable = nullptr;
 
  protected:
   ~PeerConnection() = default;

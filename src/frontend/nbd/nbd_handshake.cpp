@@ -33,8 +33,29 @@ void append_bytes(std::vector<std::byte>& destination, ByteSpan bytes) {
 
 }  // namespace
 
+void append_input(proto::NbdConnectionState& state, ByteSpan bytes) {
+  state.mutable_input()->append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
 NbdHandshake::NbdHandshake(NbdSocket& socket, GatewayContext& context)
     : socket_(socket), context_(context) {}
+
+void NbdHandshake::save_state(proto::NbdConnectionState& state) const {
+  state.set_has_structured_replies(options_.has_structured_replies);
+  state.mutable_context_names()->Add(options_.context_names.begin(), options_.context_names.end());
+  state.set_context_export_name(options_.context_export_name);
+  if (move_) return append_input(state, move_->input);
+  const size_t filled_bytes = partial_read_.get_filled_bytes();
+  if (state_ == State::kClientFlags) {
+    return append_input(state, encode_struct(client_flags_).first(filled_bytes));
+  }
+  append_input(state, encode_struct(client_flags_));
+  if (state_ == State::kOptionHeader) {
+    return append_input(state, encode_struct(option_).first(filled_bytes));
+  }
+  append_input(state, encode_struct(option_));
+  append_input(state, ByteSpan(option_data_).first(filled_bytes));
+}
 
 void NbdHandshake::consume_input(ByteSpan& input) {
   is_consuming_ = true;

@@ -9,6 +9,7 @@
 #include "frontend/nbd/nbd_meta_contexts.h"
 #include "frontend/nbd/nbd_protocol.h"
 #include "frontend/nbd/nbd_socket.h"
+#include "frontend/replacement.pb.h"
 
 namespace buddy {
 
@@ -22,13 +23,18 @@ struct NegotiatedExport {
   std::vector<MetaContext> meta_contexts;
 };
 
+void append_input(proto::NbdConnectionState& state, ByteSpan bytes);
+
 // The server side of the fixed newstyle handshake. It handles one option at a time.
 class NbdHandshake {
  public:
   NbdHandshake(NbdSocket& socket, GatewayContext& context);
 
-  // Another loop has answered the first options.
-  void restore_options(const MovedConnection& moved) { options_ = moved.options; }
+  // Another loop or process has answered the first options.
+  void restore_options(NbdOptionState options) { options_ = std::move(options); }
+  bool is_waiting_for_cluster() const { return state_ == State::kWaitingForCluster; }
+  // Requires !is_waiting_for_cluster().
+  void save_state(proto::NbdConnectionState& state) const;
   // Set once the client has named another loop's volume. No further input is consumed.
   const std::optional<MovedConnection>& get_move() const { return move_; }
 

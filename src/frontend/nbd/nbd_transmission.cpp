@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/log.h"
 #include "frontend/gateway.h"
 
@@ -97,7 +98,7 @@ NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
 
 void NbdTransmission::consume_input(ByteSpan& input) {
   executor_.handle_input();
-  while (socket_.is_accepting_input() && consume_message(input)) {
+  while (may_consume_message() && consume_message(input)) {
   }
   if (state_ != State::kHeader) schedule_progress_check();
 }
@@ -118,6 +119,31 @@ void NbdTransmission::handle_close() {
   executor_.stop();
   // The client has sent its disconnect command, even if it has not awaited the replies.
   if (state_ != State::kDraining) negotiated_.handle->handle_close();
+}
+
+bool NbdTransmission::is_quiescent() const {
+  return input_mode_ != InputMode::kActive && is_command_incomplete() &&
+         executor_.is_queue_empty() && !executor_.has_outstanding_requests();
+}
+
+void NbdTransmission::transfer_state(proto::NbdConnectionState& state) {
+  CHECK(input_mode_ == InputMode::kFrozen && is_quiescent());
+  state.set_has_structured_replies(negotiated_.has_structured_replies);
+  state.set_size_bytes(negotiated_.size_bytes);
+  state.set_is_read_only(negotiated_.is_read_only);
+  state.mutable_meta_contexts()->Add(negotiated_.meta_contexts.begin(),
+                                     negotiated_.meta_contexts.end());
+  const size_t filled_bytes = partial_read_.get_filled_bytes();
+  const ByteSpan header = encode_struct(header_);
+  append_input(state, state_ == State::kHeader ? header.first(filled_bytes) : header);
+  if (state_ == State::kPayload) append_input(state, payload_.span().first(filled_bytes));
+  negotiated_.handle->handle_transfer();
+}
+
+bool NbdTransmission::may_consume_message() const {
+  if (!socket_.is_accepting_input()) return false;
+  if (input_mode_ != InputMode::kSuspended) return input_mode_ == InputMode::kActive;
+  return !is_command_incomplete() || socket_.has_peer_closed();
 }
 
 bool NbdTransmission::consume_message(ByteSpan& input) {

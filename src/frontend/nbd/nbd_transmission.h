@@ -28,7 +28,22 @@ class NbdTransmission {
            state_ != State::kReleasing;
   }
 
+  // These two are as in TransferableConnection.
+  void suspend_requests() { input_mode_ = InputMode::kSuspended; }
+  bool is_quiescent() const;
+  // Requires is_quiescent(), which then stays true.
+  void freeze_input() { input_mode_ = InputMode::kFrozen; }
+  // Requires freeze_input. Leaves the group.
+  void transfer_state(proto::NbdConnectionState& state);
+
  private:
+  enum class InputMode {
+    kActive,
+    // Only a connection that its peer has closed is read, because others' writes may await its end.
+    kSuspended,
+    kFrozen,
+  };
+
   enum class State {
     kHeader,
     kWaitingForMemory,
@@ -42,6 +57,8 @@ class NbdTransmission {
     kDisconnected,
   };
 
+  bool is_command_incomplete() const { return state_ <= State::kPayload; }
+  bool may_consume_message() const;
   bool consume_message(ByteSpan& input);
   void handle_header();
   void stop_input();
@@ -71,6 +88,7 @@ class NbdTransmission {
   GatewayCounters& counters_;
   const std::function<void()> on_idle_;
 
+  InputMode input_mode_ = InputMode::kActive;
   // The command that is being received.
   State state_ = State::kHeader;
   PartialRead partial_read_;

@@ -22,7 +22,7 @@ Buffer encode_text(const std::string& text) {
 // Opens and releases are the clients' own traffic, and an open holds a token.
 void log_admin_change(const PendingRequest& request, proto::AttachmentChange change) {
   if (change.has_open_token() || change.has_open_name() || change.has_open_library() ||
-      change.has_release() || change.has_report_exit()) {
+      change.has_renew() || change.has_release() || change.has_report_exit()) {
     return;
   }
   change.clear_id();

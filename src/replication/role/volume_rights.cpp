@@ -33,6 +33,7 @@ bool is_within_own_attachments(const Principal& peer, const proto::AttachmentTab
                                const Change& change) {
   return selects_only_own(peer, table, [&](const proto::Attachment& attachment) {
     if (change.has_release()) return attachment.generation() == change.release().generation();
+    if (change.has_renew()) return attachment.name() == change.renew().name();
     if (change.has_open_token()) return attachment.token() == change.open_token().token();
     return change.has_report_exit() && attachment.has_process() &&
            is_same_process(attachment.process(), change.report_exit().process());
@@ -74,6 +75,7 @@ Result<> check_change_right(const Principal& peer, const proto::AttachmentTable&
         return tl::unexpected(make_unattached_error(peer, change.volume_name()));
       }
       break;
+    case Change::kRenew:
     case Change::kRelease:
     case Change::kReportExit:
       break;
