@@ -76,6 +76,10 @@ def make_status_sample(second):
         **{f"{scope}_bytes_per_second": BUDGET for scope in ("server", "rack", "zone")})
 
 
+def make_role_sample(second, roles=(), etcd_term=2):
+    return make_sample(second, roles=roles, moved_roles=[], etcd_term=etcd_term)
+
+
 def make_counters(busy_percent):
     return [
         make_sample(second, total_ticks=100 * second, busy_ticks=busy_percent * second,
@@ -96,7 +100,7 @@ def make_records(plan=PLAN):
     records = {}
     for host in HOSTS.list_all():
         records[f"{host}/run.json"] = {
-            "plan": asdict(plan), "hosts": asdict(HOSTS), "server_count": 3}
+            "plan": asdict(plan), "hosts": asdict(HOSTS), "server_count": 3, "cell_count": 1}
         records[f"{host}/host/host.json"] = {"name": host}
         records[f"{host}/host/counters.jsonl"] = make_counters(10)
     for host, placement in PLACEMENTS.items():
@@ -104,9 +108,10 @@ def make_records(plan=PLAN):
         records[f"{host}/host/bench.json"] = make_bench_result(placement)
     for host in ("s1", "s2"):
         records[f"{host}/host/links.jsonl"] = make_link_samples(0.45 * BUDGET)
-    records["c0/host/roles.jsonl"] = [
-        make_sample(29.5, roles=["controller", "etcd"], moved_roles=[]),
-        make_sample(31, roles=[], moved_roles=[]),
+    records["c0/host/roles-0.jsonl"] = [
+        make_role_sample(0),
+        make_role_sample(29.5, ["controller", "etcd"]),
+        make_role_sample(31),
     ]
     seconds = range(PLAN.duration)
     records["l0/cluster/status.jsonl"] = [make_status_sample(second) for second in seconds]
@@ -179,10 +184,24 @@ def test_correct_run_meets_every_goal(run_report):
 @pytest.mark.parametrize("time, roles", [(29.5, ["etcd"]), (20, ["controller", "etcd"])])
 def test_cut_without_a_known_leader_is_named_and_gets_the_stricter_goal(
         run_report, records, time, roles):
-    records["c0/host/roles.jsonl"] = [make_sample(time, roles=roles, moved_roles=[])]
+    records["c0/host/roles-0.jsonl"] = [make_role_sample(time, roles)]
     report = run_report()
     assert "WITHOUT the leading controller" in report.summary
     assert report.list_goals("missed") == ["Stall of 99% of the affected, ms"]
+
+
+def test_cut_counts_the_leaders_and_elections_of_every_cell(run_report, records):
+    for host in HOSTS.list_all():
+        records[f"{host}/run.json"]["cell_count"] = 2
+    records["c0/host/roles-1.jsonl"] = [make_role_sample(0), make_role_sample(29.5, ["etcd"])]
+    records["c1/host/roles-0.jsonl"] = [make_role_sample(31, etcd_term=3)]
+    records["c1/host/roles-1.jsonl"] = [
+        make_role_sample(31, etcd_term=3), make_role_sample(70, etcd_term=6)]
+    report = run_report()
+    assert "WITHOUT the leading controller of 1 of 2 cells" in report.summary
+    assert "with etcd's leader of all 2 cells" in report.summary
+    assert report.list_goals("missed") == ["Stall of 99% of the affected, ms"]
+    assert report.periods["New etcd terms"][:3] == ["0", "2", "3"]
 
 
 def test_late_client_is_aligned_with_the_others(run_report, records):

@@ -28,6 +28,7 @@ def prepare_deployment(arguments: argparse.Namespace) -> bool:
         arguments.bundle,
         hosts,
         arguments.servers_per_host,
+        arguments.cells,
         arguments.data_directory,
     )
     return True
@@ -105,7 +106,13 @@ def rehearse_run(arguments: argparse.Namespace) -> bool:
     except ValueError as error:
         raise DrillError(f"--late and --pause expect seconds after the host: {error}") from error
     return run_rehearsal(
-        arguments.bundle, arguments.output, delays, pauses, arguments.run_arguments
+        arguments.bundle,
+        arguments.output,
+        arguments.servers_per_host,
+        arguments.cells,
+        delays,
+        pauses,
+        arguments.run_arguments,
     )
 
 
@@ -168,6 +175,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--servers", nargs="+", required=True, metavar="HOST")
     add("--clients", nargs="+", required=True, metavar="HOST")
     add("--servers-per-host", type=int, default=17, help="server processes")
+    add("--cells", type=int, default=1, help="each control host runs a controller for all")
     add("--data-directory", type=Path, default="/var/tmp/buddy-reference", help="on each host")
 
     add = add_command("estimate", estimate_run, "print the disk space for a run").add_argument
@@ -183,6 +191,8 @@ def create_parser() -> argparse.ArgumentParser:
     add = add_command("rehearse", rehearse_run, "run small hosts on this machine").add_argument
     add("output", type=Path, help="a new directory for the records of all hosts")
     add("--bundle", type=Path, default="bundle", help="the output of scripts/bundle")
+    add("--servers-per-host", type=int, default=2, help="server processes")
+    add("--cells", type=int, default=1, help="each has a server host in every zone")
     add("--run-arguments", type=shlex.split, default="", help="for `run`")
     for name, metavar, description in (
         ("--late", ("HOST", "SECONDS"), "start a host late"),

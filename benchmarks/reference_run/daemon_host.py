@@ -5,7 +5,7 @@ import threading
 import time
 from pathlib import Path
 
-from buddy_drill.commands import run_program
+from buddy_drill.commands import Document, run_program
 from buddy_drill.samplers import LinkSampler
 from buddy_drill.socket_counters import SocketCounters
 from buddy_drill.topology import Process
@@ -33,7 +33,8 @@ class DaemonHostRun(HostRun):
         echo_server = EchoServer()
         threading.Thread(target=echo_server.serve_forever, daemon=True).start()
         if self._host in self._hosts.controllers:
-            self._start_leader_mover(directory)
+            for cell in range(self._deployment.count_cells()):
+                self._start_leader_mover(directory, cell)
         else:
             self._start_link_sampler()
         self._plan.sleep_until(self._plan.duration + SHUTDOWN_DELAY_SECONDS)
@@ -41,24 +42,24 @@ class DaemonHostRun(HostRun):
         while echo_server.connections and self._plan.get_elapsed_seconds() < deadline:
             time.sleep(SAMPLE_SECONDS)
 
-    def _start_leader_mover(self, directory: Path) -> None:
-        [config_path] = directory.glob("controller/*.toml")
+    def _start_leader_mover(self, directory: Path, cell: int) -> None:
+        zone = ZONES[self._hosts.controllers.index(self._host)]
+        name = self._deployment.map_control_processes("controller", cell)[zone]["name"]
+        config_path = directory / f"controller/{name}.toml"
+        probe = ControlProbe(self._deployment, cell, directory / "tls")
 
         def stop_controller() -> None:
             self._daemons[config_path].terminate()
             self._daemons[config_path].wait()
 
-        mover = LeaderMover(
-            ControlProbe(self._deployment, directory / "tls"),
-            ZONES[self._hosts.controllers.index(self._host)],
-            stop_controller,
-            lambda: self._start_daemon(config_path),
-        )
-        self._start_sampler(
-            self._record_directory / "roles.jsonl",
-            lambda: mover.update_roles(self._plan.fault_time - self._plan.get_elapsed_seconds()),
-            SAMPLE_SECONDS,
-        )
+        mover = LeaderMover(probe, zone, stop_controller, lambda: self._start_daemon(config_path))
+
+        def read_sample() -> Document:
+            roles = mover.update_roles(self._plan.fault_time - self._plan.get_elapsed_seconds())
+            return roles | {"etcd_term": probe.read_etcd_term(zone)}
+
+        path = self._record_directory / f"roles-{cell}.jsonl"
+        self._start_sampler(path, read_sample, SAMPLE_SECONDS)
 
     def _start_link_sampler(self) -> None:
         servers = {

@@ -94,6 +94,7 @@ def list_period_measures(selection: HostSelection) -> dict[str, PeriodMeasure]:
         "Most stolen from one, %": measure_percent(hosts.servers, "stolen_ticks"),
         "Busiest client host, %": measure_percent(hosts.clients, "busy_ticks"),
         "Segments/s per server host": measure_segments,
+        "New etcd terms": selection.run.count_etcd_terms,
     }
 
 

@@ -23,7 +23,7 @@ from .figures import (
 from .plan import Plan
 from .records import HostSelection, RunRecords
 
-# The stall of 99% of the affected volumes and of all, by whether both leaders were cut off.
+# The stall of 99% of the affected volumes and of all, by whether all leaders were cut off.
 STALL_GOALS_MS = {True: (750, 1500), False: (500, 1000)}
 P99_MARGIN_MS = 1
 # Above this use, two zones that carry the load of three raise the p99 by more than its margin.
@@ -101,7 +101,8 @@ def list_goals(selection: HostSelection, references: References) -> Iterator[Goa
     longest_ms = find_longest_stall_ms(selection)
     yield Goal("Stall bound, ms", longest_ms, 1000 * STALL_BOUND_SECONDS, is_promise=True)
     if run.plan.get_cut_period():
-        p99_goal_ms, longest_goal_ms = STALL_GOALS_MS[len(run.list_cut_roles()) == 2]
+        has_all_leaders = run.count_cut_roles().total() == 2 * run.cell_count
+        p99_goal_ms, longest_goal_ms = STALL_GOALS_MS[has_all_leaders]
         yield Goal("Stall of 99% of the affected, ms", find_stall_p99_ms(selection), p99_goal_ms)
         yield Goal("Longest stall, ms", longest_ms, longest_goal_ms)
     if run.plan.event == "cut":

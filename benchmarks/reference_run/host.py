@@ -18,7 +18,7 @@ from buddy_drill.samplers import record_samples
 from .plan import CUT_ZONE, HOST_DIRECTORY, Deployment, Plan
 from .probes import read_host_counters, record_pauses
 
-CLUSTER_PORTS = "7000-7999"
+CLUSTER_PORTS = "{ 7000-7999, 17000-18999 }"
 PARTITION_TABLE = "table inet buddy_reference_run"
 
 
@@ -48,6 +48,7 @@ class HostRun(ExitStack):
         description = {
             "plan": asdict(self._plan),
             "hosts": asdict(self._hosts),
+            "cell_count": self._deployment.count_cells(),
             "server_count": len(self._deployment.list_processes("server")),
         }
         (self._output_directory / "run.json").write_text(json.dumps(description))

@@ -1,4 +1,4 @@
-"""Finds out whether a control host has the two leaders, and moves them to the cut zone."""
+"""Finds out whether a control host has a cell's two leaders, and moves them to the cut zone."""
 
 import http.client
 import json
@@ -19,11 +19,11 @@ REQUEST_ERRORS = (OSError, http.client.HTTPException)
 
 
 class ControlProbe:
-    """Asks the deployment's controllers and etcd members, each of which is named by its zone."""
+    """Asks one cell's controllers and etcd members, each of which is named by its zone."""
 
-    def __init__(self, deployment: Deployment, tls_directory: Path) -> None:
-        self._controllers = {item["zone"]: item for item in deployment.list_processes("controller")}
-        self._members = {item["zone"]: item for item in deployment.list_processes("etcd")}
+    def __init__(self, deployment: Deployment, cell: int, tls_directory: Path) -> None:
+        self._controllers = deployment.map_control_processes("controller", cell)
+        self._members = deployment.map_control_processes("etcd", cell)
         context = ssl.create_default_context(cafile=tls_directory / "authority.crt")
         context.load_cert_chain(tls_directory / "authority.crt", tls_directory / "authority.key")
         self._opener = urllib.request.build_opener(
@@ -61,6 +61,13 @@ class ControlProbe:
             return False
         return bool(status.get("leader") == status["header"]["member_id"])
 
+    def read_etcd_term(self, zone: str) -> int:
+        """Returns 0 if the zone's member does not answer."""
+        try:
+            return int(self._call_etcd(zone, "maintenance/status", {})["raftTerm"])
+        except REQUEST_ERRORS:
+            return 0
+
     def transfer_etcd_leadership(self, zone: str) -> None:
         """The caller sees a failure in its next sample."""
         try:
@@ -71,7 +78,7 @@ class ControlProbe:
 
 
 class LeaderMover:
-    """Gives up the leaderships of one control host outside the cut zone.
+    """Gives up one cell's leaderships on a control host outside the cut zone.
 
     A controller cannot be told to hand over, so a leading one stops until the cut zone's leads.
     The third controller does the same, so that takes at most two takeovers.

@@ -87,12 +87,23 @@ class Deployment:
     def list_processes(self, role: str) -> list[Document]:
         return [process for process in self.processes if process["role"] == role]
 
+    def map_control_processes(self, role: str, cell: int) -> dict[str, Document]:
+        """Returns them by zone. A release without cells names none."""
+        processes = self.list_processes(role)
+        return {item["zone"]: item for item in processes if item.get("cell", 0) == cell}
+
+    def count_cells(self) -> int:
+        return len(self.list_processes("controller")) // len(ZONES)
+
     def map_server_hosts(self) -> dict[str, str]:
         return {server["name"]: server["host"] for server in self.list_processes("server")}
 
 
-def format_topology(hosts: Hosts, servers_per_host: int, data_directory: Path) -> str:
+def format_topology(
+    hosts: Hosts, servers_per_host: int, cell_count: int, data_directory: Path
+) -> str:
     lines = [
+        *([f"cell_count = {cell_count}"] if cell_count > 1 else []),
         f"[defaults]\ndata_directory = {json.dumps(str(data_directory / '{host}/{name}'))}",
         '[defaults.server]\ncapacity = "12T"\nallow_overcommit = true',
     ]
@@ -111,17 +122,24 @@ def format_topology(hosts: Hosts, servers_per_host: int, data_directory: Path) -
 
 
 def write_deployment(
-    directory: Path, bundle: Path, hosts: Hosts, servers_per_host: int, data_directory: Path
+    directory: Path,
+    bundle: Path,
+    hosts: Hosts,
+    servers_per_host: int,
+    cell_count: int,
+    data_directory: Path,
 ) -> None:
     if len(hosts.servers) % len(ZONES) != 0:
         raise DrillError(f"--servers names {len(hosts.servers)} hosts, expected a multiple of 3")
+    if not 1 <= cell_count <= (rack_count := len(hosts.servers) // len(ZONES)):
+        raise DrillError(f"--cells is {cell_count}, expected 1 to a zone's {rack_count} hosts")
     if len(set(hosts.list_all())) < len(hosts.list_all()):
         raise DrillError("a host is named twice, expected one role per host")
     if not data_directory.is_absolute():
         raise DrillError(f"--data-directory is {data_directory}, expected an absolute path")
     shutil.copytree(bundle, directory / "bundle")
     topology_path = directory / "topology.toml"
-    topology = format_topology(hosts, servers_per_host, data_directory)
+    topology = format_topology(hosts, servers_per_host, cell_count, data_directory)
     buddy = bundle.resolve() / "buddy"
     if "0.1.0" in run_program([buddy, "--version"]).split():
         topology = topology.replace("\nallow_overcommit = true", "")  # It always overcommits.

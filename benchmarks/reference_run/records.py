@@ -2,6 +2,7 @@
 
 import json
 import math
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -78,6 +79,7 @@ class RunRecords:
         self.plan = Plan(**description["plan"])
         self.hosts = Hosts(**description["hosts"])
         self.server_count: int = description["server_count"]
+        self.cell_count: int = description["cell_count"]
         self.max_pause_seconds = max_pause_seconds
         self.by_host = {
             json.loads(read_text(path))["name"]: HostRecords(path.parent, self.plan)
@@ -123,18 +125,38 @@ class RunRecords:
             if self.list_long_pauses(host, self.max_pause_seconds)
         ]
 
-    def read_role_samples(self, host: str) -> list[Document]:
-        return self.by_host[host].read_samples("roles.jsonl") if host in self.by_host else []
+    def read_role_samples(self, host: str, cell: int) -> list[Document]:
+        records = self.by_host.get(host)
+        return records.read_samples(f"roles-{cell}.jsonl") if records else []
 
-    def list_cut_roles(self) -> list[str]:
-        """Returns the leaderships that the cut zone's control host had just before the event."""
+    def count_cut_roles(self) -> Counter[str]:
+        """Counts the leaderships that the cut zone's control host had just before the event."""
         fault_time = self.plan.fault_time
-        samples = [
-            sample
-            for sample in self.read_role_samples(self.hosts.list_zone(CUT_ZONE)[0])
-            if fault_time - MAX_ROLE_AGE_SECONDS < sample["end_time"] <= fault_time
-        ]
-        return list(samples[-1]["roles"]) if samples else []
+        counts: Counter[str] = Counter()
+        for cell in range(self.cell_count):
+            samples = [
+                sample
+                for sample in self.read_role_samples(self.hosts.list_zone(CUT_ZONE)[0], cell)
+                if fault_time - MAX_ROLE_AGE_SECONDS < sample["end_time"] <= fault_time
+            ]
+            counts.update(samples[-1]["roles"] if samples else [])
+        return counts
+
+    def count_etcd_terms(self, start: float, end: float) -> int:
+        """Returns by how much the Raft terms of all cells rose in the period."""
+        total = 0
+        for cell in range(self.cell_count):
+            samples = [
+                sample
+                for host in self.hosts.controllers
+                for sample in self.read_role_samples(host, cell)
+            ]
+            first, last = (
+                max((item["etcd_term"] for item in samples if item["end_time"] <= time), default=0)
+                for time in (start, end)
+            )
+            total += last - first
+        return total
 
 
 class HostSelection:

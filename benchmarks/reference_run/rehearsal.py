@@ -13,11 +13,7 @@ from buddy_drill.network import create_hosts, create_router, get_launcher
 
 from .plan import Hosts, sleep_until, write_deployment
 
-HOSTS = Hosts(
-    controllers=["10.1.0.1", "10.2.0.1", "10.3.0.1"],
-    servers=[f"10.{zone}.{rack}.1" for zone in (1, 2, 3) for rack in (1, 2)],
-    clients=["10.4.0.1", "10.4.0.2", "10.4.0.3"],
-)
+MAX_CELL_COUNT = 40
 SETUP_SECONDS = 20
 SMALL_LOAD = [
     *("--volumes=90", "--volume-size=1G", "--working-set=4M", "--rate=600"),
@@ -26,6 +22,17 @@ SMALL_LOAD = [
 PACKAGE_COMMAND = [sys.executable, "-B", "-m", "reference_run"]
 # Set inside the namespaces.
 ISOLATION_VARIABLE = "BUDDY_REHEARSAL_IS_ISOLATED"
+
+
+def make_hosts(cell_count: int) -> Hosts:
+    if not 1 <= cell_count <= MAX_CELL_COUNT:
+        raise DrillError(f"--cells is {cell_count}, expected 1 to {MAX_CELL_COUNT}")
+    racks = range(1, max(cell_count, 2) + 1)
+    return Hosts(
+        controllers=["10.1.0.1", "10.2.0.1", "10.3.0.1"],
+        servers=[f"10.{zone}.{rack}.1" for zone in (1, 2, 3) for rack in racks],
+        clients=["10.4.0.1", "10.4.0.2", "10.4.0.3"],
+    )
 
 
 def enter_namespaces() -> None:
@@ -39,24 +46,27 @@ def enter_namespaces() -> None:
 def run_rehearsal(
     bundle: Path,
     output_directory: Path,
+    servers_per_host: int,
+    cell_count: int,
     delays: dict[str, float],
     pauses: list[tuple[str, float, float]],
     run_arguments: list[str],
 ) -> bool:
     """`delays` count from the start time. A pause is a host, a time in the load and a length."""
+    hosts = make_hosts(cell_count)
     for host in [*delays, *(host for host, _, _ in pauses)]:
-        if host not in HOSTS.list_all():
-            raise DrillError(f"a host is {host!r}, expected one of {HOSTS.list_all()}")
+        if host not in hosts.list_all():
+            raise DrillError(f"a host is {host!r}, expected one of {hosts.list_all()}")
     enter_namespaces()
     output_directory.mkdir(parents=True)
     create_router()
-    create_hosts(HOSTS.list_all())
+    create_hosts(hosts.list_all())
     with tempfile.TemporaryDirectory(prefix="buddy-rehearsal-", dir="/var/tmp") as directory:
-        deployment = Path(directory, "deployment")
-        write_deployment(deployment, bundle, HOSTS, 2, Path(directory, "data"))
+        deployment, data_directory = Path(directory, "deployment"), Path(directory, "data")
+        write_deployment(deployment, bundle, hosts, servers_per_host, cell_count, data_directory)
         start_time = round(time.time()) + 3
         processes = {}
-        for host in HOSTS.list_all():
+        for host in hosts.list_all():
             delay = max(start_time - time.time() + delays[host], 0) if host in delays else 0
             command = [
                 *("sh", "-c", f'sleep {delay} && exec "$@"', "sh", *get_launcher(host)),

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import product
 
 import numpy as np
 
@@ -31,14 +32,20 @@ def print_row(title: str, values: Sequence[float | str], title_width: int = TITL
     print(title.ljust(title_width) + "".join(cells))
 
 
+def describe_cut_role(role: str, cut_count: int, cell_count: int) -> str:
+    is_complete = cut_count == cell_count
+    text = f"{'with' if is_complete else 'WITHOUT'} {ROLE_TITLES[role]}"
+    if cell_count == 1:
+        return text
+    part = "all" if is_complete else f"{cell_count - cut_count} of"
+    return f"{text} of {part} {cell_count} cells"
+
+
 def describe_hosts(run: RunRecords) -> Iterator[str]:
     plan = run.plan
     if cut_period := plan.get_cut_period():
-        cut_roles = run.list_cut_roles()
-        roles = (
-            f"{'with' if role in cut_roles else 'WITHOUT'} {title}"
-            for role, title in ROLE_TITLES.items()
-        )
+        counts = run.count_cut_roles()
+        roles = (describe_cut_role(role, counts[role], run.cell_count) for role in ROLE_TITLES)
         yield f"Zone {CUT_ZONE} was cut off {' and '.join(roles)}."
         delays = [
             max(cut["start_time"] - cut_period[0], cut["end_time"] - cut_period[1])
@@ -48,10 +55,11 @@ def describe_hosts(run: RunRecords) -> Iterator[str]:
         ]
         delay = max(delays, default=math.nan)
         yield f"{len(delays)} hosts applied and ended the cut within {delay:.2f} s of the plan."
-    for host in run.hosts.controllers:
-        for sample in run.read_role_samples(host):
+    for host, cell in product(run.hosts.controllers, range(run.cell_count)):
+        for sample in run.read_role_samples(host, cell):
             for role in sample["moved_roles"] if sample["end_time"] > 0 else []:
-                yield f"At {sample['end_time']:.0f} s, {ROLE_TITLES[role]} was moved off {host}."
+                title = ROLE_TITLES[role] + (f" of cell {cell}" if run.cell_count > 1 else "")
+                yield f"At {sample['end_time']:.0f} s, {title} was moved off {host}."
     for host in run.list_missing_hosts():
         yield f"{host} is MISSING: it has no records, or no finished load."
     for host, seconds in run.late_seconds.items():
