@@ -5,6 +5,7 @@
 #include "admin/cluster_settings.h"
 #include "command_line/command.h"
 #include "command_line/output.h"
+#include "common/identifiers.h"
 #include "config/config_table.h"
 #include "daemon/prefaulted_heap.h"
 #include "fleet/fleet_simulation.h"
@@ -41,6 +42,8 @@ fleet::FleetEvent read_event(ConfigTable& table) {
   table.read_count("repeat_count", event.repeat_count, 1, 10'000);
   table.read_duration("repeat_interval", event.repeat_interval);
   if (table.contains("zone")) table.read_count("zone", event.zone_index.emplace(), 0, 63);
+  if (table.contains("cell"))
+    table.read_count("cell", event.cell_index.emplace(), 0, kMaxCellCount - 1);
   table.read_count("rack_count", event.rack_count, 0, kMaxCount);
   table.read_count("server_count", event.server_count, 0, 100'000);
   ConfigTable settings = table.get_table("settings");
@@ -57,7 +60,11 @@ Result<FleetScenario> load_scenario(const std::string& path) {
   table.read_count("server_count", scenario.server_count, 3, 100'000);
   table.read_count("zone_count", scenario.zone_count, 1, 64);
   table.read_count("servers_per_rack", scenario.servers_per_rack, 1, kMaxCount);
+  table.read_count("cell_count", scenario.cell_count, 1, kMaxCellCount);
   table.read_count("controller_count", scenario.controller_count, 1, 3);
+  table.read_count("control_host_core_count", scenario.control_host_core_count, 0, 1024);
+  table.read_duration("min_log_election_time", scenario.min_log_election_time);
+  table.read_duration("max_log_election_time", scenario.max_log_election_time);
   table.read_count("gateway_count", scenario.gateway_count, 0, 100'000);
   table.read_duration("heartbeat_interval", scenario.heartbeat_interval);
   table.read_duration("controller_packet_time", scenario.controller_packet_time);
@@ -81,47 +88,46 @@ Result<FleetScenario> load_scenario(const std::string& path) {
 }
 
 nlohmann::ordered_json summarize_report(const FleetReport& report) {
-  const proto::RecopyStatus& recopy = report.final_status.recopy();
-  const proto::VolumeCounts& volumes = report.final_status.volumes();
-  return {
-      {"affected_volumes", report.affected_volume_count},
-      {"stall_p50_seconds", report.stall_p50_seconds},
-      {"stall_p99_seconds", report.stall_p99_seconds},
-      {"max_stall_seconds", report.max_stall_seconds},
-      {"outside_bound_volumes", report.outside_bound_volume_count},
-      {"max_outside_bound_stall_seconds", report.max_outside_bound_stall_seconds},
-      {"baseline_p99_seconds", report.baseline_p99_seconds},
-      {"affected_p99_seconds", report.recovery_p99_seconds[fleet::kAffected]},
-      {"unaffected_p99_seconds", report.recovery_p99_seconds[fleet::kUnaffected]},
-      {"heal_seconds",
-       report.heal_seconds ? nlohmann::ordered_json(*report.heal_seconds) : nullptr},
-      {"budget_implied_seconds", report.budget_implied_seconds},
-      {"exposed_volume_hours", report.exposed_volume_hours},
-      {"max_budget_share", report.max_budget_share},
-      {"changed_bytes", report.changed_bytes},
-      {"replay_bytes", report.replay_bytes},
-      {"full_copy_bytes", report.full_copy_bytes},
-      {"spare_space_share", report.spare_space_share},
-      {"max_disk_utilization", report.max_disk_utilization},
-      {"false_suspicions", report.false_suspicion_count},
-      {"reconfigurations", report.reconfiguration_count},
-      {"final_healthy_volumes", volumes.healthy()},
-      {"final_degraded_volumes", volumes.degraded()},
-      {"final_unavailable_volumes", volumes.unavailable()},
-      {"final_same_zone_pairs", report.same_zone_pair_count},
-      {"final_remaining_bytes", recopy.remaining_bytes()},
-      {"final_estimated_heal_seconds",
-       recopy.has_seconds_to_heal() ? nlohmann::ordered_json(recopy.seconds_to_heal()) : nullptr},
-      {"final_leader_term", report.final_status.control().term()},
-      {"controller_cpu_seconds", report.controller_cpu_seconds},
-      {"controller_packets", report.controller_packet_count},
-      {"controller_peak_cpu_share", report.controller_peak_cpu_share},
-      {"controller_longest_callback_seconds", report.controller_longest_callback_seconds},
-      {"controller_memory_bytes", report.controller_memory_bytes},
-      {"log_records", report.log_record_count},
-      {"max_append_gap_seconds", report.max_append_gap_seconds},
-      {"log_bytes", report.log_bytes},
-      {"peak_log_bytes", report.peak_log_bytes_per_second}};
+  const proto::VolumeCounts& volumes = report.final_volumes;
+  const auto convert_optional = [](std::optional<double> value) {
+    return value ? nlohmann::ordered_json(*value) : nullptr;
+  };
+  return {{"affected_volumes", report.affected_volume_count},
+          {"stall_p50_seconds", report.stall_p50_seconds},
+          {"stall_p99_seconds", report.stall_p99_seconds},
+          {"max_stall_seconds", report.max_stall_seconds},
+          {"outside_bound_volumes", report.outside_bound_volume_count},
+          {"max_outside_bound_stall_seconds", report.max_outside_bound_stall_seconds},
+          {"baseline_p99_seconds", report.baseline_p99_seconds},
+          {"affected_p99_seconds", report.recovery_p99_seconds[fleet::kAffected]},
+          {"unaffected_p99_seconds", report.recovery_p99_seconds[fleet::kUnaffected]},
+          {"heal_seconds", convert_optional(report.heal_seconds)},
+          {"budget_implied_seconds", report.budget_implied_seconds},
+          {"exposed_volume_hours", report.exposed_volume_hours},
+          {"max_budget_share", report.max_budget_share},
+          {"changed_bytes", report.changed_bytes},
+          {"replay_bytes", report.replay_bytes},
+          {"full_copy_bytes", report.full_copy_bytes},
+          {"spare_space_share", report.spare_space_share},
+          {"max_disk_utilization", report.max_disk_utilization},
+          {"false_suspicions", report.false_suspicion_count},
+          {"reconfigurations", report.reconfiguration_count},
+          {"final_healthy_volumes", volumes.healthy()},
+          {"final_degraded_volumes", volumes.degraded()},
+          {"final_unavailable_volumes", volumes.unavailable()},
+          {"final_same_zone_pairs", report.same_zone_pair_count},
+          {"final_remaining_bytes", report.final_remaining_bytes},
+          {"final_estimated_heal_seconds", convert_optional(report.final_estimated_heal_seconds)},
+          {"final_leader_term", report.final_leader_term},
+          {"controller_cpu_seconds", report.controller_cpu_seconds},
+          {"controller_packets", report.controller_packet_count},
+          {"controller_peak_cpu_share", report.controller_peak_cpu_share},
+          {"controller_longest_callback_seconds", report.controller_longest_callback_seconds},
+          {"controller_memory_bytes", report.controller_memory_bytes},
+          {"log_records", report.log_record_count},
+          {"max_append_gap_seconds", report.max_append_gap_seconds},
+          {"log_bytes", report.log_bytes},
+          {"peak_log_bytes", report.peak_log_bytes_per_second}};
 }
 
 nlohmann::ordered_json describe_sample(const fleet::FleetSample& sample) {

@@ -2,7 +2,9 @@
 
 #include <cmath>
 #include <numbers>
+#include <numeric>
 
+#include "fleet/fleet_layout.h"
 #include "fleet/model_server.h"
 #include "health/channel_monitor.h"
 #include "rpc/timing.h"
@@ -29,17 +31,33 @@ double generate_lognormal(Random& random) {
   return std::exp(kRateSigma * radius * std::cos(2 * std::numbers::pi * generate_uniform(random)));
 }
 
+// Each cell has volumes in proportion to its servers.
+std::vector<size_t> list_first_volume_indexes(const FleetScenario& scenario) {
+  std::vector<size_t> indexes(scenario.cell_count + 1);
+  for (uint32_t server = 0; server < scenario.server_count; ++server)
+    ++indexes[to_integer(locate_server(scenario, server).cell) + 1];
+  std::partial_sum(indexes.begin(), indexes.end(), indexes.begin());
+  for (size_t& index : indexes) index = index * scenario.volume_count / scenario.server_count;
+  return indexes;
+}
+
 }  // namespace
 
 FleetModel::FleetModel(SimulatedWorld& world, const FleetScenario& scenario)
-    : world_(world), scenario_(scenario), load_(scenario), volumes_(scenario.volume_count) {
+    : world_(world),
+      scenario_(scenario),
+      load_(scenario),
+      volumes_(scenario.volume_count),
+      first_volume_indexes_(list_first_volume_indexes(scenario)) {
   Random random(scenario.seed);
   double rate_sum = 0;
-  uint64_t id = 0;
-  for (ModelVolume& volume : volumes_) {
+  uint32_t cell = 0;
+  for (size_t index = 0; index < volumes_.size(); ++index) {
+    ModelVolume& volume = volumes_[index];
+    while (index >= first_volume_indexes_[cell + 1]) ++cell;
     const uint64_t block_count = random.generate_between(scenario.min_volume_bytes / kBlockBytes,
                                                          scenario.max_volume_bytes / kBlockBytes);
-    volume.id = VolumeId{++id};
+    volume.id = make_volume_id(CellId{cell}, index - first_volume_indexes_[cell] + 1);
     volume.size_bytes = block_count * kBlockBytes;
     volume.working_set_blocks =
         static_cast<double>(block_count) * scenario.working_set_percent / 100;

@@ -42,8 +42,11 @@ class FleetModel {
   std::vector<std::unique_ptr<ModelServer>>& get_servers() { return servers_; }
   ModelServer& get_server(DiskId disk) { return *servers_[get_server_index(disk)]; }
   std::deque<ModelVolume>& get_volumes() { return volumes_; }
-  // Volumes have consecutive identities from 1.
-  ModelVolume& get_volume(uint64_t id) { return volumes_.at(id - 1); }
+  // The volumes of a cell are consecutive, and have the numbers from 1.
+  ModelVolume& get_volume(uint64_t id) {
+    return volumes_.at(first_volume_indexes_[to_integer(get_cell(VolumeId{id}))] +
+                       get_volume_number(VolumeId{id}) - 1);
+  }
 
   // Whether packets pass between the two servers, and whether `observer`'s failure detector says
   // so.
@@ -88,6 +91,7 @@ class FleetModel {
   LoadModel load_;
   FleetCounters counters_;
   std::deque<ModelVolume> volumes_;
+  std::vector<size_t> first_volume_indexes_;  // By cell, and then the end.
   std::vector<std::unique_ptr<ModelServer>> servers_;
   // Links whose heartbeats are stuck in a congested network.
   std::set<ServerPair> silent_links_;

@@ -1,16 +1,11 @@
 #include "fleet/fleet_simulation.h"
 
-#include <malloc.h>
-
 #include "client/route_directory.h"
-#include "common/check.h"
-#include "control/controller.h"
 #include "control/state/settings.h"
+#include "fleet/fleet_cell.h"
+#include "fleet/fleet_layout.h"
 #include "fleet/fleet_recorder.h"
-#include "fleet/metered_runtime.h"
 #include "fleet/model_server.h"
-#include "simulator/cluster/simulated_administrator.h"
-#include "simulator/simulated_log.h"
 
 namespace buddy::fleet {
 namespace {
@@ -19,20 +14,17 @@ constexpr size_t kVolumesPerRequest = 5000;
 constexpr Duration kSetupTimeout = 60s;
 // Long enough for every copy to be reported.
 constexpr Duration kSettleTime = 6s;
-constexpr Duration kControllerRestartDelay = 10s;
 
-uint64_t get_heap_bytes() {
-  const struct mallinfo2 heap = mallinfo2();
-  return heap.uordblks + heap.hblkhd;
+bool is_selected(const FleetEvent& event, CellId cell) {
+  return event.cell_index.value_or(to_integer(cell)) == to_integer(cell);
 }
 
 class FleetSimulation {
  public:
   explicit FleetSimulation(const FleetScenario& scenario)
-      : scenario_(scenario), world_(scenario.seed), log_(world_), model_(world_, scenario) {
+      : scenario_(scenario), world_(scenario.seed), model_(world_, scenario) {
     world_.get_network().set_conditions(
         {.minimum_delay = 200us, .maximum_delay = 600us, .split_probability = 0});
-    log_.set_conditions({.minimum_latency = 3ms, .maximum_latency = 10ms});
   }
 
   Result<FleetReport> run() {
@@ -43,12 +35,7 @@ class FleetSimulation {
     model_.advance_second();
 
     recorder_.emplace(model_);
-    for (ControllerHost& controller : controllers_) {
-      controller.runtime->get_use() = {};
-      controller.runtime->set_costs(scenario_.is_controller_time_charged,
-                                    scenario_.controller_packet_time);
-    }
-    log_.set_append_observer([this](const std::string& bytes) { record_append(bytes); });
+    for (FleetCell& cell : cells_) cell.start_measurement();
     for (const FleetEvent& event : scenario_.events) {
       const std::vector<DiskId> disks = select_servers(event);
       for (uint32_t index = 0; index < event.repeat_count; ++index) {
@@ -58,28 +45,22 @@ class FleetSimulation {
       }
     }
     for (Duration time{}; time < scenario_.run_time; time += 1s) run_second();
-    complete_report();
+    recorder_->complete_report(report_);
+    for (FleetCell& cell : cells_) cell.complete_report();
     return std::move(report_);
   }
 
  private:
-  struct ControllerHost {
-    std::unique_ptr<MeteredRuntime> runtime;
-    std::unique_ptr<Controller> process;
-    Duration sampled_time{};
-  };
+  FleetCell& find_cell(CellId cell) { return cells_[to_integer(cell)]; }
+  FleetCell& find_cell(DiskId disk) {
+    return find_cell(locate_server(scenario_, get_server_index(disk)).cell);
+  }
 
   Result<> start_cluster() {
-    std::vector<const SimulatedHost*> hosts;
-    for (uint32_t index = 0; index < scenario_.controller_count; ++index) {
-      SimulatedHost& host = world_.add_host(fmt::format("controller-{}", index));
-      hosts.push_back(&host);
-      addresses_.push_back(host.get_name() + ":7000");
-      controllers_.push_back({std::make_unique<MeteredRuntime>(world_, host)});
-    }
-    log_.set_member_hosts(hosts);
-    for (uint32_t index = 0; index < controllers_.size(); ++index) start_controller_process(index);
-    administrator_.emplace(world_.add_host("administrator"), addresses_, Credential{});
+    for (uint32_t index = 0; index < scenario_.controller_count; ++index)
+      cores_.emplace_back(scenario_.control_host_core_count);
+    for (uint32_t index = 0; index < scenario_.cell_count; ++index)
+      cells_.emplace_back(world_, scenario_, CellId{index}, cores_, report_);
 
     uint64_t volume_bytes = 0;
     for (const ModelVolume& volume : model_.get_volumes()) volume_bytes += volume.size_bytes;
@@ -91,41 +72,22 @@ class FleetSimulation {
     });
   }
 
-  void start_controller_process(uint32_t index) {
-    MeteredRuntime& runtime = *controllers_[index].runtime;
-    auto process = start_controller(runtime,
-                                    {.name = runtime.get_host().get_name(),
-                                     .index = index,
-                                     .controller_addresses = addresses_,
-                                     .listen_address = addresses_[index],
-                                     .position_path = "position",
-                                     .initial_settings = scenario_.settings},
-                                    runtime.wrap_log(log_.create_client(runtime.get_host())));
-    CHECK(process.has_value());
-    controllers_[index].process = std::move(*process);
-  }
-
-  uint32_t get_zone_index(size_t server_index) const { return server_index % scenario_.zone_count; }
-  uint32_t get_rack_index(size_t server_index) const {
-    const size_t row = server_index / scenario_.zone_count / scenario_.servers_per_rack;
-    return row * scenario_.zone_count + get_zone_index(server_index);
-  }
-
   void add_servers(uint32_t count) {
     auto& servers = model_.get_servers();
     for (const size_t end = servers.size() + count; servers.size() < end;) {
       const size_t index = servers.size();
+      const ServerLocation location = locate_server(scenario_, index);
       proto::ServerDescription description;
       description.set_name(fmt::format("server-{}", index));
       description.set_loop_count(1);
-      description.set_zone(fmt::format("zone-{}", get_zone_index(index)));
-      description.set_rack(fmt::format("rack-{}", get_rack_index(index)));
+      description.set_zone(fmt::format("zone-{}", location.zone_index));
+      description.set_rack(fmt::format("rack-{}", location.rack_index));
       description.set_address(description.name() + ":7100");
       description.set_fill_address(description.name() + ":7101");
       description.set_capacity_bytes(capacity_bytes_);
       model_.get_load().add_server(description.name(), description.rack(), description.zone());
-      servers.push_back(
-          std::make_unique<ModelServer>(model_, DiskId{index + 1}, description, addresses_));
+      servers.push_back(std::make_unique<ModelServer>(model_, DiskId{index + 1}, description,
+                                                      find_cell(location.cell).get_addresses()));
       servers.back()->start_process();
     }
     model_.get_counters().link_bytes.resize(model_.get_load().get_links().get_link_count());
@@ -145,20 +107,31 @@ class FleetSimulation {
     // The partners settle first.
     world_.run_for(kSettleTime);
     const std::deque<ModelVolume>& volumes = model_.get_volumes();
-    for (size_t first = 0; first < volumes.size(); first += kVolumesPerRequest) {
-      proto::AdminRequest request;
-      for (size_t index = first; index < std::min(first + kVolumesPerRequest, volumes.size());
-           ++index) {
-        proto::VolumeSpecification& volume = *request.mutable_create_volumes()->add_volumes();
-        volume.set_name(fmt::format("volume-{}", index));
-        volume.set_size_bytes(volumes[index].size_bytes);
-      }
-      Result<proto::AdminReply> reply;
-      administrator_->submit_request(request, [&reply](auto result) { reply = std::move(result); });
-      RETURN_IF_ERROR(wait_until("volumes to start", [this] { return administrator_->is_idle(); }));
-      RETURN_IF_ERROR(reply);
+    std::vector<std::deque<proto::AdminRequest>> requests(cells_.size());
+    for (size_t index = 0; index < volumes.size(); ++index) {
+      const VolumeId id = volumes[index].id;
+      auto& cell_requests = requests[to_integer(get_cell(id))];
+      if ((get_volume_number(id) - 1) % kVolumesPerRequest == 0) cell_requests.emplace_back();
+      auto& volume = *cell_requests.back().mutable_create_volumes()->add_volumes();
+      volume.set_name(fmt::format("volume-{}", index));
+      volume.set_size_bytes(volumes[index].size_bytes);
     }
-    return {};
+    // Each cell gets one request at a time, so it numbers its volumes in the model's order.
+    Result<> result;
+    const auto record_reply = [&result](const Result<proto::AdminReply>& reply) {
+      if (!reply) result = tl::unexpected(reply.error());
+    };
+    const auto is_idle = [](FleetCell& cell) { return cell.get_administrator().is_idle(); };
+    while (result && !std::ranges::all_of(requests, &std::deque<proto::AdminRequest>::empty)) {
+      for (size_t index = 0; index < cells_.size(); ++index) {
+        if (requests[index].empty()) continue;
+        cells_[index].get_administrator().submit_request(requests[index].front(), record_reply);
+        requests[index].pop_front();
+      }
+      RETURN_IF_ERROR(
+          wait_until("volumes to start", [&] { return std::ranges::all_of(cells_, is_idle); }));
+    }
+    return result;
   }
 
   void add_gateways() {
@@ -169,24 +142,24 @@ class FleetSimulation {
     };
     for (uint32_t index = 0; index < scenario_.gateway_count; ++index) {
       SimulatedHost& host = world_.add_host(fmt::format("gateway-{}", index));
-      RouteDirectory& gateway = gateways_.emplace_back(
-          host, ClientOptions{.controller_addresses = addresses_, .gateway_name = host.get_name()},
-          RouteDirectory::Handlers{.on_address = [](const auto&) {}, .on_route = on_route});
-      for (uint64_t id = index + 1; id <= scenario_.volume_count; id += scenario_.gateway_count)
-        gateway.subscribe(VolumeId{id});
+      gateway_hosts_.push_back(&host);
+      // The volumes are in the order of their cells.
+      const std::deque<ModelVolume>& volumes = model_.get_volumes();
+      std::optional<CellId> cell;
+      for (size_t number = index; number < volumes.size(); number += scenario_.gateway_count) {
+        const VolumeId id = volumes[number].id;
+        if (std::exchange(cell, get_cell(id)) != get_cell(id)) {
+          route_directories_.emplace_back(
+              host,
+              ClientOptions{.controller_addresses = find_cell(get_cell(id)).get_addresses(),
+                            .gateway_name = host.get_name()},
+              RouteDirectory::Handlers{.on_address = [](const auto&) {}, .on_route = on_route});
+        }
+        route_directories_.back().subscribe(id);
+      }
       // Their periodic reports then do not coincide.
       world_.run_for(Duration(1s) / scenario_.gateway_count);
     }
-  }
-
-  void record_append(const std::string& bytes) {
-    ++report_.log_record_count;
-    report_.log_bytes += bytes.size();
-    proto::LogRecord record;
-    CHECK(record.ParseFromString(bytes));
-    const Duration gap = world_.get_time() - std::exchange(append_time_, world_.get_time());
-    if (std::exchange(append_term_, record.term()) == record.term())
-      report_.max_append_gap_seconds = std::max(report_.max_append_gap_seconds, to_seconds(gap));
   }
 
   std::vector<DiskId> select_servers(const FleetEvent& event) {
@@ -196,17 +169,23 @@ class FleetSimulation {
       while (values.size() < std::min(count, bound)) values.insert(random.generate_below(bound));
       return values;
     };
-    uint32_t rack_count = 0;
-    for (size_t index = 0; index < scenario_.server_count; ++index) {
-      rack_count = std::max(rack_count, get_rack_index(index) + 1);
+    std::vector<uint32_t> candidates;
+    std::set<uint32_t> rack_indexes;
+    for (uint32_t index = 0; index < scenario_.server_count; ++index) {
+      const ServerLocation location = locate_server(scenario_, index);
+      if (!is_selected(event, location.cell)) continue;
+      candidates.push_back(index);
+      rack_indexes.insert(location.rack_index);
     }
-    const std::set<size_t> racks = draw_distinct(event.rack_count, rack_count);
-    const std::set<size_t> servers = draw_distinct(event.server_count, scenario_.server_count);
+    const std::set<size_t> racks = draw_distinct(event.rack_count, rack_indexes.size());
+    const std::set<size_t> servers = draw_distinct(event.server_count, candidates.size());
     std::vector<DiskId> disks;
-    for (size_t index = 0; index < scenario_.server_count; ++index) {
-      if (event.zone_index == get_zone_index(index) || racks.contains(get_rack_index(index)) ||
-          servers.contains(index)) {
-        disks.push_back(DiskId{index + 1});
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const ServerLocation location = locate_server(scenario_, candidates[index]);
+      if (event.zone_index == location.zone_index || servers.contains(index) ||
+          racks.contains(
+              std::distance(rack_indexes.begin(), rack_indexes.find(location.rack_index)))) {
+        disks.push_back(DiskId{candidates[index] + 1});
       }
     }
     return disks;
@@ -229,18 +208,21 @@ class FleetSimulation {
       case EventAction::kAddServers:
         return add_servers(event.server_count);
       case EventAction::kKillLeader:
-        return kill_leader();
+        for (uint32_t index = 0; index < cells_.size(); ++index) {
+          if (is_selected(event, CellId{index})) cells_[index].kill_leader();
+        }
+        return;
       case EventAction::kChangeSettings: {
         proto::AdminRequest request;
         *request.mutable_update_settings() = event.settings;
-        return administrator_->submit_request(request);
+        return find_cell(kRootCell).get_administrator().submit_request(request);
       }
     }
   }
 
   void set_mode(const std::vector<DiskId>& disks, proto::ServerMode mode) {
     for (const DiskId disk : disks) {
-      administrator_->submit_request(
+      find_cell(disk).get_administrator().submit_request(
           make_mode_request(model_.get_server(disk).get_description().name(), mode));
     }
   }
@@ -256,96 +238,63 @@ class FleetSimulation {
     is_active ? recorder_->record_fault() : recorder_->record_heal();
     for (const DiskId disk : disks) {
       ModelServer& server = model_.get_server(disk);
-      for (const ControllerHost& controller : controllers_) {
+      for (const auto& controller : find_cell(disk).get_controllers()) {
         set_link_blocked(server.get_host(), controller.runtime->get_host(), is_active);
       }
       if (event.action != EventAction::kCut)
         is_active ? server.stop_process() : server.start_process();
     }
-    if (event.zone_index && controllers_.size() > std::max(*event.zone_index, 1U)) {
-      const SimulatedHost& isolated = controllers_[*event.zone_index].runtime->get_host();
-      for (const SimulatedHost& host : world_.get_hosts()) {
-        if (&host != &isolated) set_link_blocked(host, isolated, is_active);
+    if (event.zone_index && scenario_.controller_count > std::max(*event.zone_index, 1U)) {
+      for (uint32_t index = 0; index < cells_.size(); ++index) {
+        if (is_selected(event, CellId{index}))
+          set_controller_isolated(cells_[index], *event.zone_index, is_active);
       }
     }
     model_.set_servers_up(disks, !is_active);
   }
 
-  // The one with the highest term, or else the first that is running.
-  ControllerHost* find_leader() {
-    const auto get_rank = [](const ControllerHost& controller) {
-      if (!controller.process) return std::tuple(false, false, uint64_t{0});
-      return std::tuple(true, controller.process->is_leader(),
-                        controller.process->get_state().term);
-    };
-    ControllerHost& best = *std::ranges::max_element(controllers_, {}, get_rank);
-    return best.process ? &best : nullptr;
-  }
-
-  void kill_leader() {
-    ControllerHost* leader = find_leader();
-    if (leader == nullptr) return;
-    leader->process.reset();
-    world_.schedule(kControllerRestartDelay, [this, index = leader - controllers_.data()] {
-      start_controller_process(index);
-    });
+  void set_controller_isolated(FleetCell& cell, uint32_t controller_index, bool is_isolated) {
+    const SimulatedHost& isolated = cell.get_controllers()[controller_index].runtime->get_host();
+    std::vector<const SimulatedHost*> peers = gateway_hosts_;
+    peers.push_back(&cell.get_administrator_host());
+    for (const FleetCell& other : cells_) {
+      for (const auto& controller : other.get_controllers())
+        peers.push_back(&controller.runtime->get_host());
+    }
+    for (size_t index = 0; index < model_.get_servers().size(); ++index) {
+      if (&find_cell(DiskId{index + 1}) == &cell)
+        peers.push_back(&model_.get_servers()[index]->get_host());
+    }
+    for (const SimulatedHost* peer : peers) {
+      if (peer != &isolated) set_link_blocked(*peer, isolated, is_isolated);
+    }
+    cell.handle_partition();
   }
 
   void run_second() {
     const uint64_t log_bytes = report_.log_bytes;
     world_.run_for(1s);
     model_.advance_second();
-    if (const ControllerHost* leader = find_leader();
-        leader != nullptr && leader->process->is_leader()) {
-      settings_ = leader->process->get_state().settings;
-    }
+    if (const ClusterState* state = find_cell(kRootCell).get_leader_state())
+      settings_ = state->settings;
     recorder_->record_second(settings_);
     report_.peak_log_bytes_per_second =
         std::max(report_.peak_log_bytes_per_second, report_.log_bytes - log_bytes);
-    for (ControllerHost& controller : controllers_) {
-      const Duration total = controller.runtime->get_use().total;
-      report_.controller_peak_cpu_share =
-          std::max(report_.controller_peak_cpu_share,
-                   to_seconds(total - std::exchange(controller.sampled_time, total)));
-    }
-  }
-
-  void complete_report() {
-    recorder_->complete_report(report_);
-    for (const ControllerHost& controller : controllers_) {
-      const ProcessorUse& use = controller.runtime->get_use();
-      report_.controller_packet_count = std::max(report_.controller_packet_count, use.packet_count);
-      report_.controller_cpu_seconds =
-          std::max(report_.controller_cpu_seconds, to_seconds(use.total));
-      report_.controller_longest_callback_seconds =
-          std::max(report_.controller_longest_callback_seconds, to_seconds(use.longest_callback));
-    }
-    ControllerHost* leader = find_leader();
-    if (leader == nullptr) return;
-    proto::AdminRequest request;
-    request.mutable_get_status();
-    report_.final_status = leader->process->query(request).status();
-    request.mutable_list_servers();
-    report_.final_servers = leader->process->query(request).server_list();
-    const uint64_t heap_bytes = get_heap_bytes();
-    leader->process.reset();
-    report_.controller_memory_bytes = heap_bytes - std::min(heap_bytes, get_heap_bytes());
+    for (FleetCell& cell : cells_) cell.record_second();
   }
 
   const FleetScenario& scenario_;
+  FleetReport report_;
   SimulatedWorld world_;
-  SimulatedLog log_;
   FleetModel model_;
-  std::vector<std::string> addresses_;
-  std::vector<ControllerHost> controllers_;
-  std::optional<SimulatedAdministrator> administrator_;
-  std::deque<RouteDirectory> gateways_;
+  std::deque<SharedCores> cores_;  // By zone.
+  std::deque<FleetCell> cells_;
+  std::vector<const SimulatedHost*> gateway_hosts_;
+  // One for each gateway and cell in which it has a volume.
+  std::deque<RouteDirectory> route_directories_;
   std::optional<FleetRecorder> recorder_;
-  Duration append_time_{};
-  uint64_t append_term_ = 0;
   uint64_t capacity_bytes_ = 0;
   proto::ClusterSettings settings_;
-  FleetReport report_;
 };
 
 }  // namespace
@@ -357,6 +306,7 @@ void scale_scenario(FleetScenario& scenario, uint32_t percent) {
     settings.set_zone_bytes_per_second(scale(settings.zone_bytes_per_second()));
   };
   scenario.server_count = std::max<uint64_t>(scale(scenario.server_count), 3);
+  scenario.cell_count = scale(scenario.cell_count);
   scenario.gateway_count = scale(scenario.gateway_count);
   scenario.volume_count = scale(scenario.volume_count);
   scenario.writes_per_second = scale(scenario.writes_per_second);
@@ -386,6 +336,22 @@ Result<FleetReport> run_fleet_simulation(const FleetScenario& scenario) {
   if (scenario.heartbeat_interval < 10ms || scenario.heartbeat_interval >= kFailureTimeout) {
     return make_error(ErrorCode::kOutOfRange, "heartbeat_interval is {} ms, expected 10 to {}",
                       scenario.heartbeat_interval / 1ms, kFailureTimeout / 1ms - 1);
+  }
+  const uint64_t row_count =
+      scenario.server_count / (uint64_t{scenario.zone_count} * scenario.servers_per_rack);
+  if (scenario.cell_count > std::max<uint64_t>(row_count, 1)) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "cell_count is {}, expected at most the {} full racks of a zone",
+                      scenario.cell_count, row_count);
+  }
+  if (scenario.min_log_election_time > scenario.max_log_election_time) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "min_log_election_time exceeds max_log_election_time");
+  }
+  for (const FleetEvent& event : scenario.events) {
+    if (event.cell_index.value_or(0) < scenario.cell_count) continue;
+    return make_error(ErrorCode::kOutOfRange, "an event's cell is {}, expected 0 to {}",
+                      event.cell_index.value_or(0), scenario.cell_count - 1);
   }
   return FleetSimulation(scenario).run();
 }

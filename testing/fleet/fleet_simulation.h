@@ -34,10 +34,12 @@ struct FleetEvent {
   uint32_t repeat_count = 1;
   Duration repeat_interval{};
 
-  // The union of these is selected. A zone includes its controller; zone 0 has the first leader.
+  // The union of these is selected. A zone includes its controllers; zone 0 has the first leaders.
   std::optional<uint32_t> zone_index;
   uint32_t rack_count = 0;    // Chosen at random.
   uint32_t server_count = 0;  // Chosen at random.
+  // Restricts that selection, and kKillLeader, to one cell.
+  std::optional<uint32_t> cell_index;
 
   proto::ClusterSettings settings;
 };
@@ -52,8 +54,15 @@ struct FleetScenario {
   uint32_t server_count = 2000;
   uint32_t zone_count = 3;
   uint32_t servers_per_rack = 20;
-  // With 3 there is one in each zone. With 1 it is outside every cut, and runs are faster.
+  uint32_t cell_count = 1;
+  // Of each cell. With 3 there is one in each zone. With 1 it is outside every cut, and runs are
+  // faster.
   uint32_t controller_count = 3;
+  // The cores that the controllers of one zone share. With 0, each has its own.
+  uint32_t control_host_core_count = 0;
+  // From the loss of a log's leading member until the log answers again.
+  Duration min_log_election_time = 100ms;
+  Duration max_log_election_time = 300ms;
   // They share the volumes, which serve only with a current route. With 0, routes cost nothing.
   uint32_t gateway_count = 0;
   // Of the heartbeats to the controllers, which dominate the cost of a long run. Below
@@ -141,18 +150,24 @@ struct FleetReport {
   double controller_peak_cpu_share = 0;  // In one second.
   double controller_longest_callback_seconds = 0;
   uint64_t controller_memory_bytes = 0;  // The leader's heap, at the end.
+  // Of all logs.
   uint64_t log_record_count = 0;
   double max_append_gap_seconds = 0;  // Within a term.
   uint64_t log_bytes = 0;
   uint64_t peak_log_bytes_per_second = 0;
 
-  proto::ClusterStatus final_status;
+  // From the status of all cells at the end.
+  proto::VolumeCounts final_volumes;
+  uint64_t final_remaining_bytes = 0;
+  std::optional<double> final_estimated_heal_seconds;
+  uint64_t final_leader_term = 0;  // The highest.
+  uint64_t route_lookup_count = 0;
   proto::ServerList final_servers;
   std::vector<FleetSample> timeline;
 };
 
-// Scales the numbers of servers, gateways, volumes and failed racks, the load, and the zone links'
-// capacity and budget. Servers and racks stay as they are.
+// Scales the numbers of servers, cells, gateways, volumes and failed racks, the load, and the zone
+// links' capacity and budget. Servers and racks stay as they are.
 void scale_scenario(FleetScenario& scenario, uint32_t percent);
 
 // Fails if the scenario is invalid or its volumes cannot be created.

@@ -29,8 +29,8 @@ class FleetSimulationTest : public ::testing::Test {
   }
 
   void expect_healthy() const {
-    EXPECT_EQ(report_.final_status.volumes().healthy(), scenario_.volume_count)
-        << report_.final_status.DebugString().substr(0, 600);
+    EXPECT_EQ(report_.final_volumes.healthy(), scenario_.volume_count)
+        << report_.final_volumes.DebugString();
     EXPECT_EQ(report_.same_zone_pair_count, 0);
     EXPECT_EQ(report_.timeline.back().recopy_bytes_per_second, 0);
     EXPECT_EQ(report_.timeline.back().control_request_count, 0);
@@ -56,8 +56,8 @@ TEST_F(FleetSimulationTest, GatewaysGetRoutesFromANewLeaderWithoutAsking) {
   scenario_.gateway_count = 10;
   add_event({.start_time = 1s, .zone_index = 0});
   run_for(10s);
-  EXPECT_EQ(report_.final_status.control().term(), 2);
-  EXPECT_EQ(report_.final_status.control().route_lookup_count(), 0);
+  EXPECT_EQ(report_.final_leader_term, 2);
+  EXPECT_EQ(report_.route_lookup_count, 0);
   EXPECT_LT(report_.max_stall_seconds, 1.5);
 }
 
@@ -91,13 +91,13 @@ TEST_F(FleetSimulationTest, FullFleetKeepsItsFloorAndHealsWhenServersAreAdded) {
   scenario_.settings.set_is_rebalance_enabled(false);
   add_event({.action = EventAction::kRemove, .rack_count = 1});
   run_for(60s);
-  EXPECT_GT(report_.final_status.volumes().degraded(), 0);
-  EXPECT_EQ(report_.final_status.volumes().unavailable(), 0);
+  EXPECT_GT(report_.final_volumes.degraded(), 0);
+  EXPECT_EQ(report_.final_volumes.unavailable(), 0);
   EXPECT_LT(report_.max_disk_utilization, 0.95);
 
   add_event({.start_time = 60s, .action = EventAction::kAddServers, .server_count = 6});
   run_for(120s);
-  EXPECT_EQ(report_.final_status.volumes().healthy(), scenario_.volume_count);
+  EXPECT_EQ(report_.final_volumes.healthy(), scenario_.volume_count);
 }
 
 TEST_F(FleetSimulationTest, RepairDrainAndRebalanceComeToRest) {
@@ -146,6 +146,44 @@ TEST_F(FleetSimulationTest, UnbudgetedFullCopiesCauseAStorm) {
   EXPECT_GT(report->max_budget_share, 1);
   EXPECT_LT(report->max_budget_share, 11);
   EXPECT_GT(report->recovery_p99_seconds[kUnaffected], 100 * report->baseline_p99_seconds);
+}
+
+// Three cells of 6 servers. The recorder adds up their traffic on each zone link.
+class FleetCellsTest : public FleetSimulationTest {
+ protected:
+  FleetCellsTest() {
+    scenario_.cell_count = 3;
+    scenario_.servers_per_rack = 2;
+  }
+};
+
+TEST_F(FleetCellsTest, ZoneWithEveryLeaderFailsOverAndHealsWithinTheSummedBudget) {
+  scenario_.gateway_count = 10;
+  scenario_.settings.set_zone_bytes_per_second(5 * kMiB);
+  add_event({.start_time = 10s, .duration = 20s, .zone_index = 0});
+  run_for(130s);
+  expect_healthy();
+  EXPECT_EQ(report_.final_leader_term, 2);
+  EXPECT_GT(report_.affected_volume_count, 150);
+  EXPECT_LT(report_.stall_p99_seconds, 0.75);
+  EXPECT_GT(report_.budget_implied_seconds, 10);
+  EXPECT_LE(report_.heal_seconds.value_or(1e9), 5 + 1.25 * report_.budget_implied_seconds);
+}
+
+TEST_F(FleetCellsTest, OneBusyCellUsesWhatTheOthersLeaveThroughTakeovers) {
+  scenario_.settings.set_zone_bytes_per_second(10 * kMiB);
+  add_event({.action = EventAction::kRemove, .server_count = 1, .cell_index = 1});
+  add_event({.start_time = 40s, .action = EventAction::kKillLeader});
+  add_event(
+      {.start_time = 50s, .action = EventAction::kRemove, .server_count = 1, .cell_index = 2});
+  add_event({.start_time = 60s,
+             .action = EventAction::kKillLeader,
+             .repeat_count = 3,
+             .repeat_interval = 25s,
+             .cell_index = 0});
+  run_for(160s);
+  EXPECT_GT(report_.timeline[3].budget_share, 0.85);
+  EXPECT_GT(report_.timeline[12].budget_share, 0.85);
 }
 
 }  // namespace

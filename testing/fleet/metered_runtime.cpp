@@ -1,5 +1,6 @@
 #include "fleet/metered_runtime.h"
 
+#include <algorithm>
 #include <ctime>
 #include <utility>
 
@@ -7,6 +8,8 @@ namespace buddy::fleet {
 namespace {
 
 constexpr Duration kMinPause = 1ms;
+// The processor time of etcd and of the controller's log thread, as measured on a loaded machine.
+constexpr Duration kLogCallTime = 4ms;
 
 Duration read_thread_time() {
   timespec time{};
@@ -15,6 +18,14 @@ Duration read_thread_time() {
 }
 
 }  // namespace
+
+Duration SharedCores::add_work(Duration now, Duration duration) {
+  if (free_times_.empty()) return {};
+  Duration& free_time = *std::ranges::min_element(free_times_);
+  const Duration start_time = std::max(free_time, now);
+  free_time = start_time + duration;
+  return start_time - now;
+}
 
 template <typename... Arguments>
 std::function<void(Arguments...)> MeteredRuntime::wrap_callback(
@@ -46,7 +57,13 @@ void MeteredRuntime::record_callback(std::chrono::steady_clock::time_point start
   ++callback_count_;
   if (is_time_charged_) uncharged_time_ += elapsed;
   if (uncharged_time_ < kMinPause) return;
-  world_.occupy_group(host_.get_event_group(), std::exchange(uncharged_time_, {}));
+  const Duration duration = std::exchange(uncharged_time_, {});
+  world_.occupy_group(host_.get_event_group(),
+                      cores_.add_work(world_.get_time(), duration) + duration);
+}
+
+void MeteredRuntime::record_log_call() {
+  if (is_time_charged_) cores_.add_work(world_.get_time(), kLogCallTime);
 }
 
 void MeteredRuntime::record_packet() {
@@ -98,10 +115,12 @@ class MeteredRuntime::MeteredLog final : public DurableLog {
       : runtime_(runtime), log_(std::move(log)) {}
 
   void read(uint64_t first_index, Callback<LogPage> callback) override {
+    runtime_.record_log_call();
     log_->read(first_index, runtime_.wrap_callback(std::move(callback)));
   }
   void append(LogHead expected, uint64_t term, std::string record,
               Callback<bool> callback) override {
+    runtime_.record_log_call();
     log_->append(expected, term, std::move(record), runtime_.wrap_callback(std::move(callback)));
   }
   void write_snapshot(LogSnapshot snapshot, Callback<void> callback) override {

@@ -14,11 +14,25 @@ struct ProcessorUse {
   uint64_t packet_count = 0;
 };
 
+// The cores of a control host. Work takes the one that is free first.
+class SharedCores {
+ public:
+  // With a `core_count` of 0, no work waits.
+  explicit SharedCores(uint32_t core_count) : free_times_(core_count) {}
+
+  // Returns how long the work waits for its core.
+  Duration add_work(Duration now, Duration duration);
+
+ private:
+  std::vector<Duration> free_times_;
+};
+
 // A controller's runtime, which measures the processor time of its callbacks. That includes the
 // simulated network's sends in place of system calls.
 class MeteredRuntime final : public Runtime {
  public:
-  MeteredRuntime(SimulatedWorld& world, SimulatedHost& host) : world_(world), host_(host) {}
+  MeteredRuntime(SimulatedWorld& world, SimulatedHost& host, SharedCores& cores)
+      : world_(world), host_(host), cores_(cores) {}
 
   // With `is_time_charged`, the host is busy for the time that it has used. It is always
   // busy for `packet_time` per packet.
@@ -55,9 +69,11 @@ class MeteredRuntime final : public Runtime {
   std::function<void(Arguments...)> wrap_callback(std::function<void(Arguments...)> callback);
   void record_callback(std::chrono::steady_clock::time_point start_time);
   void record_packet();
+  void record_log_call();
 
   SimulatedWorld& world_;
   SimulatedHost& host_;
+  SharedCores& cores_;
   bool is_time_charged_ = false;
   Duration packet_time_{};
   uint64_t callback_count_ = 0;

@@ -10,9 +10,6 @@ namespace {
 
 // Shorter than EtcdLog's, so that more appends have an unknown outcome.
 constexpr Duration kCallTimeout = 300ms;
-// From LeaderWatchdog's detection of a killed member to twice etcd's election timeout.
-constexpr Duration kMinElectionDuration = 50ms;
-constexpr Duration kMaxElectionDuration = 600ms;
 constexpr uint64_t kMaxPageRecords = 64;
 
 }  // namespace
@@ -65,7 +62,10 @@ class SimulatedLog::Client final : public DurableLog {
         make_error(ErrorCode::kUnavailable, "simulated control log is unavailable"));
     Duration latency = disk_delay + random.generate_between(conditions.minimum_latency,
                                                             conditions.maximum_latency);
-    if (!log_.is_available(host_) || latency > kCallTimeout ||
+    const bool is_available = conditions.does_call_await_election
+                                  ? log_.is_available_or_replacing_leader(host_)
+                                  : log_.is_available(host_);
+    if (!is_available || latency > kCallTimeout ||
         random.generate_bool(conditions.error_probability)) {
       latency = random.generate_between(kCallTimeout / 10, kCallTimeout);
       if (random.generate_bool(conditions.late_apply_probability)) {
@@ -75,8 +75,10 @@ class SimulatedLog::Client final : public DurableLog {
                        });
       }
     } else {
-      world.schedule(random.generate_between(0s, latency),
+      const Duration election_delay = std::max(log_.leader_start_time_ - world.get_time(), 0ns);
+      world.schedule(election_delay + random.generate_between(0s, latency),
                      [result, execute = std::move(execute)] { *result = execute(); });
+      latency += election_delay;
     }
     const auto complete = [result, callback = std::move(callback),
                            lifetime = std::weak_ptr(lifetime_)] {
@@ -155,8 +157,9 @@ void SimulatedLog::replace_lost_leader() {
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!has_quorum(*members_[index])) continue;
     leader_index_ = index;
-    leader_start_time_ = world_.get_time() + world_.get_random().generate_between(
-                                                 kMinElectionDuration, kMaxElectionDuration);
+    leader_start_time_ =
+        world_.get_time() + world_.get_random().generate_between(conditions_.min_election_duration,
+                                                                 conditions_.max_election_duration);
     return;
   }
 }

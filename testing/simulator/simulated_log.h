@@ -19,6 +19,11 @@ struct LogConditions {
   // That a write which reports an error is applied anyway, up to `max_late_delay` after the call.
   double late_apply_probability = 0.5;
   Duration max_late_delay = 1s;
+  // From LeaderWatchdog's detection of a killed member to twice etcd's election timeout.
+  Duration min_election_duration = 50ms;
+  Duration max_election_duration = 600ms;
+  // A call during that election is answered after it, as in EtcdLog. Otherwise it fails.
+  bool does_call_await_election = false;
 };
 
 // A model of the etcd cluster behind DurableLog: linearizable, but slow, unreachable or of unknown
