@@ -1,13 +1,12 @@
 /*
- * The shares of the zone budget, for Spin: src/control/cells/share_ledger.h and
- * src/control/recovery/held_share.h. scripts/check-model explores every state, and then removes one
- * rule at a time.
+ * The shares of the zone budget of src/control/cells/share_ledger.h, for Spin. scripts/check-model
+ * explores every state, and then removes one rule at a time.
  *
- * The cells' highest rates in the current window must never add up to more than the budget.
+ * The rates that the cells' sources may be obeying must never add up to more than the budget.
  *
- * The root may choose any target, so the model covers every policy. There is no clock: a cell's
- * window moves past its earlier rates at any time. A cell's link has one report in flight. Either
- * side can abandon it, as at a takeover, and the report may then still arrive, at any later time.
+ * The root may choose any target, so the model covers every policy. There is no clock: a source
+ * keeps its rate for any time. A cell's link has one report in flight. Either side can abandon it,
+ * as at a takeover, and the report may then still arrive, at any later time.
  */
 
 #ifndef CELL_COUNT
@@ -29,9 +28,9 @@ typedef Report {
 typedef Cell {
   /* In the cell's log, and in the root's. */
   byte share, charge;
-  /* What its sources are sending, what a frozen one may send, and the window's highest rate. */
-  byte rate, silent_rate, window_rate;
-  /* Its leader has not seen the start of the window. */
+  /* What its sources are sending, and what a frozen one may send when it resumes. */
+  byte rate, silent_rate;
+  /* Its leader does not know `rate`, because an earlier one has leased it. */
   bool is_leader_new;
   mtype link_state = IDLE;
   Report report;
@@ -47,7 +46,9 @@ byte cell_index, total;
 #define CELL cells[_pid]
 
 inline check_budget() {
-  for (cell_index : 0 .. CELL_COUNT - 1) { total = total + cells[cell_index].window_rate }
+  for (cell_index : 0 .. CELL_COUNT - 1) {
+    total = total + MAX(cells[cell_index].rate, cells[cell_index].silent_rate)
+  }
   assert(total <= BUDGET);
   cell_index = 0;
   total = 0
@@ -57,10 +58,8 @@ inline send_report() {
 #ifndef REMOVE_HELD_SHARE
   CELL.report.held = CELL.share;
 #endif
-#ifdef REMOVE_HELD_WINDOW
+#ifndef REMOVE_HELD_RATE
   CELL.report.held = MAX(CELL.report.held, CELL.rate);
-#else
-  CELL.report.held = MAX(CELL.report.held, CELL.window_rate);
 #endif
 #ifndef REMOVE_HELD_SILENT_FLOWS
   CELL.report.held = MAX(CELL.report.held, CELL.silent_rate);
@@ -126,7 +125,7 @@ end:
        :: d_step { /* A source obeys a new lease. */
             value <= CELL.share ->
             CELL.rate = value;
-            CELL.window_rate = MAX(CELL.window_rate, value);
+            CELL.is_leader_new = false;
             check_budget()
           }
        :: d_step {
@@ -167,13 +166,8 @@ end:
   :: d_step { CELL.link_state == ANSWERED -> CELL.share = CELL.answer; reset_link() }
   :: d_step { abandon_report() }
   :: d_step { abandon_report(); CELL.is_leader_new = true }
-  :: d_step { CELL.window_rate = CELL.rate; CELL.is_leader_new = false }
-     /* A source freezes with a valid lease, and later resumes. */
+     /* A source freezes with a valid lease, and later resumes and ends it. */
   :: d_step { CELL.rate > CELL.silent_rate -> CELL.silent_rate = CELL.rate; CELL.rate = 0 }
-  :: d_step {
-       CELL.window_rate = MAX(CELL.window_rate, CELL.silent_rate);
-       CELL.silent_rate = 0;
-       check_budget()
-     }
+  :: CELL.silent_rate = 0
   od
 }

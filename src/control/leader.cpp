@@ -55,10 +55,12 @@ std::unique_ptr<CellServices> Leader::create_cell_services() {
   const ControllerOptions& options = context_.log.get_options();
   if (count_cells(context_.state, options.cell_count) == 1) return nullptr;
   return std::make_unique<CellServices>(
-      context_, options, log_verifier_, [this](proto::CellReport& report) {
+      context_, options, log_verifier_,
+      [this](proto::CellReport& report) {
         queries_.describe_cell(report);
         report.mutable_load()->set_is_overloaded(reconfigurator_.is_cluster_overloaded());
-      });
+      },
+      [this] { return planner_.measure_zone_use(); });
 }
 
 void Leader::handle_server_message(ConnectionId connection, const proto::ServerMessage& message) {

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/name_list.h"
 #include "control/admin/verdict.h"
+#include "control/cells/budget_shares.h"
 #include "control/cells/name_directory.h"
 #include "control/cells/shared_settings.h"
 
@@ -202,10 +203,16 @@ void CellRegistry::add_findings(proto::ClusterStatus& status) const {
     if (summary.is_reporting() || summary.is_removed()) continue;
     const auto cell = cells_.find(CellId{summary.cell()});
     const bool is_refused = cell != cells_.end() && !cell->second.refusal.empty();
-    add_finding(status, severity, "cell_silent",
-                is_refused ? fmt::format("the reports of cell {} are refused: {}", summary.cell(),
-                                         cell->second.refusal)
-                           : fmt::format("cell {} does not report to cell 0", summary.cell()));
+    add_finding(
+        status, severity, "cell_silent",
+        is_refused
+            ? fmt::format("the reports of cell {} are refused: {}", summary.cell(),
+                          cell->second.refusal)
+            : fmt::format(
+                  "cell {} does not report to cell 0, and keeps up to {:.3g}% of the zone budget",
+                  summary.cell(),
+                  100.0 * get_charge(context_.state, CellId{summary.cell()}).value_or(0) /
+                      kWholeShare));
   }
   if (const Result<> result = check_directory_complete(directory); !result)
     add_finding(status, severity, "name_directory_incomplete", result.error().message);

@@ -19,15 +19,18 @@ void add_outdated_cell(proto::UpgradeStatus& upgrade, CellId cell) {
 
 CellServices::CellServices(LeaderContext& context, const ControllerOptions& options,
                            const LogVerifier& log_verifier,
-                           std::function<void(proto::CellReport&)> describe_cell)
+                           std::function<void(proto::CellReport&)> describe_cell,
+                           std::function<ZoneUse()> measure_zone_use)
     : context_(context),
       claims_(context, {.request_report = [this] { link_.request_report(); },
                         .describe_failure = [this] { return link_.describe_failure(); }}),
       follower_(context, std::move(describe_cell)),
-      link_(context, options, log_verifier, {&claims_, &follower_}) {
+      share_follower_(context, std::move(measure_zone_use)),
+      link_(context, options, log_verifier, {&claims_, &follower_, &share_follower_}),
+      share_publisher_(context, count_cells(context.state, options.cell_count)) {
   if (context.state.get_cell() != kRootCell) return;
   registry_.emplace(context, count_cells(context.state, options.cell_count), log_verifier,
-                    std::vector<ReportHandler*>{&directory_, &publisher_});
+                    std::vector<ReportHandler*>{&directory_, &publisher_, &share_publisher_});
 }
 
 Result<> CellServices::add_other_cells(proto::UpgradeStatus& upgrade) const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "control/cells/budget_shares.h"
 #include "control/cells/cell_registry.h"
 #include "control/cells/name_claims.h"
 #include "control/cells/name_directory.h"
@@ -17,7 +18,8 @@ class CellServices {
   // `describe_cell` adds the load and the upgrade status to a report.
   CellServices(LeaderContext& context, const ControllerOptions& options,
                const LogVerifier& log_verifier,
-               std::function<void(proto::CellReport&)> describe_cell);
+               std::function<void(proto::CellReport&)> describe_cell,
+               std::function<ZoneUse()> measure_zone_use);
 
   NameClaims& get_claims() { return claims_; }
   // Null except in the root.
@@ -30,10 +32,12 @@ class CellServices {
   LeaderContext& context_;
   NameClaims claims_;
   SettingsFollower follower_;
+  ShareFollower share_follower_;
   RootLink link_;
 
   NameDirectory directory_{context_};
   SettingsPublisher publisher_{context_};
+  SharePublisher share_publisher_;
   std::optional<CellRegistry> registry_;  // Only in the root.
 };
 

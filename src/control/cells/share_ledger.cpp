@@ -12,9 +12,6 @@ namespace {
 
 // This much of a cell's part is never lent, so it can still copy while a borrower is down.
 constexpr double kUnlentFraction = 0.1;
-// A share that was used is free only a window after its decrease. So a cell does not lend what it
-// is about to need, as when a zone's heal begins in all cells within a few seconds.
-constexpr Duration kLendingDelay = 3s;
 // A cell without a report for this long keeps its charge, and gets no more.
 constexpr Duration kReportTimeout = 5s;
 
@@ -39,18 +36,8 @@ ShareLedger::Decision ShareLedger::handle_report(size_t cell, const CellUse& use
                                                  MonotonicTime now) {
   CHECK(cell < charges.size() && charges[cell].has_value());
   cells_.resize(charges.size());
-  Cell& entry = cells_[cell];
-  entry.use = use;
-  entry.report_time = now;
-
-  uint32_t target = compute_target(cell, charges, now);
-  if (target >= use.share) {
-    entry.excess_time.reset();
-  } else {
-    entry.excess_time = entry.excess_time.value_or(now);
-    if (now - *entry.excess_time < kLendingDelay) target = use.share;
-  }
-
+  cells_[cell] = {use, now};
+  const uint32_t target = compute_target(cell, charges, now);
   uint32_t free_share = kWholeShare;
   for (size_t other = 0; other < charges.size(); ++other) {
     if (other != cell && !is_bug_seeded("share_ignores_other_charges"))
@@ -62,8 +49,7 @@ ShareLedger::Decision ShareLedger::handle_report(size_t cell, const CellUse& use
 }
 
 // Each cell's part is in proportion to its servers. The parts that are not needed go to the urgent
-// demands, and then to the others. Backlogs change too fast to weigh, because each transfer leaves
-// a share unused for a window.
+// demands, and then to the others.
 uint32_t ShareLedger::compute_target(size_t cell, std::span<const std::optional<uint32_t>> charges,
                                      MonotonicTime now) const {
   const auto cell_count = static_cast<uint32_t>(

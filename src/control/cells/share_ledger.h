@@ -1,7 +1,7 @@
 #pragma once
 
 // Divides the zone budget among the cells. It runs in the root's leader, which logs a *charge* for
-// each cell: an upper bound on what the cell may send in any window.
+// each cell: an upper bound on the rates that the cell's sources may be obeying.
 //
 // Invariant: the cells' traffic adds up to no more than the budget. A charge rises before the share
 // does, and only into what the other charges leave. It falls only to the share that the cell
@@ -13,13 +13,11 @@
 #include <vector>
 
 #include "common/units.h"
+#include "control/state/cell_directory.h"
 
 namespace buddy {
 
-// Shares and charges are millionths of the zone budget.
-inline constexpr uint32_t kWholeShare = 1'000'000;
-
-// Apart from the first two, these are the fractions of ZoneUse.
+// Shares are in millionths of the zone budget. ZoneUse explains the last four.
 struct CellUse {
   uint32_t server_count = 0;
   // The one in the cell's log.
@@ -47,8 +45,6 @@ class ShareLedger {
   struct Cell {
     CellUse use;
     std::optional<MonotonicTime> report_time;
-    // Since when its share has exceeded its target.
-    std::optional<MonotonicTime> excess_time;
   };
 
   uint32_t compute_target(size_t cell, std::span<const std::optional<uint32_t>> charges,

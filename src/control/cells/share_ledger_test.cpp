@@ -4,8 +4,6 @@
 
 #include <gmock/gmock.h>
 
-#include "control/recovery/held_share.h"
-
 namespace buddy {
 namespace {
 
@@ -14,15 +12,14 @@ using testing::ElementsAre;
 
 constexpr uint32_t kPercent = kWholeShare / 100;
 
-// Each cell reports once a second, and uses as much of its share as it demands.
+// Each cell reports once a second, and uses as much of its share as it demands. Its sources obey a
+// lower share only a second later.
 class ShareLedgerTest : public testing::Test {
  protected:
   struct Cell {
     CellUse use;
-    HeldShare held_share{13s};
     bool is_connected = true;
-    // In each second.
-    std::vector<uint32_t> sent_shares;
+    uint32_t sent_share = 0;
   };
 
   void add_cells(const std::vector<uint32_t>& server_counts) {
@@ -41,25 +38,21 @@ class ShareLedgerTest : public testing::Test {
 
   void run_for(Duration duration) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += 1s) {
-      uint64_t window_total = 0;
       for (size_t index = 0; index < cells_.size(); ++index) {
-        Cell& cell = cells_[index];
-        if (cell.is_connected) send_report(index);
-        cell.sent_shares.push_back(std::min(cell.use.share, cell.use.demand));
-        cell.held_share.record_use(double{1} * cell.sent_shares.back() / kWholeShare, now_);
-        window_total += std::ranges::max(
-            std::span(cell.sent_shares).last(std::min<size_t>(cell.sent_shares.size(), 11)));
+        if (cells_[index].is_connected) send_report(index);
+        uint64_t total = 0;
+        for (const Cell& cell : cells_) total += cell.sent_share;
+        ASSERT_LE(total, kWholeShare);
       }
-      ASSERT_LE(window_total, kWholeShare);
     }
   }
 
   void send_report(size_t index) {
     Cell& cell = cells_[index];
-    cell.use.held_share = std::max<uint32_t>(
-        cell.use.share, std::lround(cell.held_share.get_share(now_) * kWholeShare));
+    cell.use.held_share = std::max(cell.use.share, cell.sent_share);
     const ShareLedger::Decision decision = ledger_.handle_report(index, cell.use, charges_, now_);
     charges_[index] = decision.charge;
+    cell.sent_share = std::min(std::max(cell.use.share, decision.share), cell.use.demand);
     cell.use.share = decision.share;
   }
 
@@ -83,28 +76,18 @@ TEST_F(ShareLedgerTest, IdleSharesFollowTheServerCounts) {
   EXPECT_THAT(list_shares(), ElementsAre(750'000, 125'000, 125'000));
 }
 
-TEST_F(ShareLedgerTest, BusyCellBorrowsWithinSecondsAndReturnsAfterAWindow) {
+TEST_F(ShareLedgerTest, BusyCellBorrowsAndReturnsWithinSeconds) {
   add_cells({250, 250, 250, 250});
   set_demand(2, kWholeShare);
-  run_for(7s);
+  run_for(3s);
   EXPECT_THAT(list_shares(), ElementsAre(25'000, 25'000, 925'000, 25'000));
   set_demand(0, kWholeShare);
-  run_for(20s);
+  run_for(4s);
   EXPECT_THAT(list_shares(), ElementsAre(475'000, 25'000, 475'000, 25'000));
   set_demand(0, 0);
   set_demand(2, 0);
-  run_for(20s);
+  run_for(4s);
   EXPECT_THAT(list_shares(), Each(250'000));
-}
-
-TEST_F(ShareLedgerTest, HealThatBeginsInAllCellsChangesNoShare) {
-  add_cells({250, 250, 250, 250});
-  const std::vector<uint32_t> shares = list_shares();
-  for (size_t index = 0; index < 30; ++index) {
-    set_demand(index % cells_.size(), kWholeShare);
-    run_for(1s);
-    ASSERT_EQ(list_shares(), shares);
-  }
 }
 
 TEST_F(ShareLedgerTest, UrgentDemandGoesFirstUpToItsOtherBudgets) {
@@ -112,7 +95,7 @@ TEST_F(ShareLedgerTest, UrgentDemandGoesFirstUpToItsOtherBudgets) {
   set_demand(0, kWholeShare, /*is_urgent=*/false);
   run_for(10s);
   set_demand(1, 60 * kPercent);
-  run_for(20s);
+  run_for(4s);
   EXPECT_THAT(list_shares(), ElementsAre(350'000, 600'000, 25'000, 25'000));
 }
 
@@ -152,7 +135,7 @@ TEST_F(ShareLedgerTest, RestoredRootRaisesNoShareUntilEveryCellHasReported) {
   EXPECT_GT(cells_[0].use.share, 90 * kPercent);
 }
 
-TEST_F(ShareLedgerTest, SumHoldsInEveryWindowThroughTakeoversAndPartitions) {
+TEST_F(ShareLedgerTest, SumHoldsThroughTakeoversRestoresAndPartitions) {
   add_cells({100, 250, 250, 500});
   std::mt19937 random(1);
   for (int step = 0; step < 5000 && !HasFailure(); ++step) {
@@ -162,8 +145,7 @@ TEST_F(ShareLedgerTest, SumHoldsInEveryWindowThroughTakeoversAndPartitions) {
         ledger_ = {};
         break;
       case 1:
-        cells_[index].use.share = random() % 2 * cells_[index].use.share;  // Perhaps a restore.
-        cells_[index].held_share = HeldShare(13s);
+        cells_[index].use.share = 0;  // A restore.
         break;
       case 2:
       case 3:

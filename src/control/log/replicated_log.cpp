@@ -322,6 +322,7 @@ void ReplicatedLog::take_over(bool is_truncated) {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);
     *cluster.mutable_settings() = options_.initial_settings;
+    if (options_.cell_count > 1 || options_.cell != kRootCell) cluster.set_zone_share(0);
     cluster.set_last_volume_id(to_integer(make_volume_id(options_.cell, 0)));
     // A new cell follows the root, which may not have finalized this release.
     const VersionRange versions = runtime_.get_versions();

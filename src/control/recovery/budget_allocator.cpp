@@ -14,9 +14,6 @@ namespace buddy {
 namespace {
 
 constexpr double kBudgetWindowSeconds = 10;
-// A window, and the time for which the last bytes of a lease may be in transit.
-constexpr Duration kRetentionTime =
-    add_drift_margin(kRateLeaseDuration + from_seconds(kBudgetWindowSeconds));
 // A source may send a burst of 100 ms, and kMinFlowBurst per flow, on top of its rate.
 constexpr double kBurstFactor = 1 + 0.1 / kBudgetWindowSeconds;
 // A source paces by its own clock, which may be 4% fast.
@@ -52,9 +49,10 @@ BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeove
                                  Transport transport)
     : links_(links),
       transport_(std::move(transport)),
-      silent_flows_(transport_.get_clock, kRetentionTime),
+      silent_flows_(transport_.get_clock,
+                    add_drift_margin(kRateLeaseDuration + from_seconds(kBudgetWindowSeconds))),
       ceilings_(transport_.log),
-      held_share_(kRetentionTime),
+      used_zone_share_(is_bug_seeded("new_leader_holds_no_share") ? 0 : 1),
       first_lease_time_(takeover_time + add_drift_margin(kRateLeaseDuration)) {}
 
 void BudgetAllocator::inherit_lease(FlowId id, const LinkPath& path, const RateCeiling& ceiling) {
@@ -146,7 +144,9 @@ void BudgetAllocator::update_leases(MonotonicTime now) {
     update_lease(entry->first, entry->second, now);
     entry = entry->second.flows.empty() ? sources_.erase(entry) : std::next(entry);
   }
-  held_share_.record_use(compute_used_zone_share(), now);
+  // A flow that has just fallen silent is in neither the rates nor zone_links_.
+  used_zone_share_ =
+      std::max(compute_used_zone_share(), has_uncounted_silent_flows_ ? used_zone_share_ : 0);
 }
 
 uint64_t BudgetAllocator::get_budget(uint32_t link) const {
@@ -156,8 +156,8 @@ uint64_t BudgetAllocator::get_budget(uint32_t link) const {
   return static_cast<uint64_t>(zone_share_ * static_cast<double>(budget));
 }
 
-ZoneUse BudgetAllocator::measure_zone_use(MonotonicTime now) const {
-  ZoneUse use{.held_share = held_share_.get_share(now),
+ZoneUse BudgetAllocator::measure_zone_use() const {
+  ZoneUse use{.held_share = used_zone_share_,
               .demand = compute_zone_demand(FillPriority::kRebalance),
               .urgent_demand = compute_zone_demand(FillPriority::kFullCopy)};
   if (!is_bug_seeded("unused_share_is_not_held"))
@@ -273,6 +273,7 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
     }
   }
   const auto silent_bytes = silent_flows_.count_link_bytes(links_, budgets_);
+  has_uncounted_silent_flows_ = false;
   zone_links_.clear();
   for (uint32_t link = 0; link < flow_counts.size(); ++link) {
     const uint32_t reverse_link = BudgetLinks::get_reverse_link(link);
@@ -459,7 +460,7 @@ void BudgetAllocator::record_silent_flows(DiskId disk, const Source& source) {
              : kRateLeaseDuration;
     silent_flows_.add_flow({disk, target}, flow.demand.path, {flow.reserved_rate, flow.budgets},
                            remaining_time);
-    has_new_demands_ = true;
+    has_new_demands_ = has_uncounted_silent_flows_ = true;
   }
 }
 

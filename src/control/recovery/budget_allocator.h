@@ -22,7 +22,6 @@
 #include "common/units.h"
 #include "control/recovery/budget_links.h"
 #include "control/recovery/fill_priority.h"
-#include "control/recovery/held_share.h"
 #include "control/recovery/silent_flows.h"
 #include "control/recovery/zone_use.h"
 #include "control/state/settings.h"
@@ -69,9 +68,10 @@ class BudgetAllocator {
 
   bool is_idle() const { return sources_.empty(); }
   const Budgets& get_budgets() const { return budgets_; }
+  double get_zone_share() const { return zone_share_; }
   // Of a zone link, only this cell's share.
   uint64_t get_budget(uint32_t link) const;
-  ZoneUse measure_zone_use(MonotonicTime now) const;
+  ZoneUse measure_zone_use() const;
   uint64_t get_leased_rate(FlowId id) const;
   // The rate that is reserved on the link.
   uint64_t get_link_rate(uint32_t link) const {
@@ -144,7 +144,8 @@ class BudgetAllocator {
   RateCeilings ceilings_;
   Budgets budgets_{};
   double zone_share_ = 1;
-  HeldShare held_share_;
+  // As of the last update. Before the first, an earlier leader's leases may use all of the budget.
+  double used_zone_share_;
   std::vector<ZoneLink> zone_links_;
   std::map<DiskId, Source> sources_;
   std::map<FlowId, MonotonicTime> repair_expiries_;
@@ -152,6 +153,7 @@ class BudgetAllocator {
   std::vector<uint64_t> link_rates_;
   uint64_t last_serial_number_ = 0;
   bool has_new_demands_ = false;
+  bool has_uncounted_silent_flows_ = false;
   Duration allocation_interval_{};
   MonotonicTime next_allocation_time_;
   MonotonicTime next_update_time_;

@@ -207,10 +207,10 @@ class ZoneShareTest : public BudgetAllocatorTest {
   ZoneShareTest() {
     set_budgets({10 * kBudget, 10 * kBudget, kBudget});
     allocator_->set_zone_share(0.5);
-    run_for(15s);
+    run_for(1s);
   }
 
-  ZoneUse measure_use() const { return allocator_->measure_zone_use(now_); }
+  ZoneUse measure_use() const { return allocator_->measure_zone_use(); }
 };
 
 TEST_F(ZoneShareTest, LimitsOnlyTheFlowsBetweenZones) {
@@ -227,21 +227,23 @@ TEST_F(ZoneShareTest, UnusedShareIsHeldOnlyUntilItIsLowered) {
   EXPECT_EQ(measure_use().held_share, 0.1);
 }
 
-TEST_F(ZoneShareTest, UsedShareIsHeldForAWindowAfterItsSourceHasSlowedDown) {
+TEST_F(ZoneShareTest, UsedShareIsHeldUntilItsSourcesHaveSlowedDown) {
   add_flow(0, 1);
   add_flow(1, 0);
   run_for(1s);
+  sources_[0].is_reachable = false;
   allocator_->set_zone_share(0.1);
-  run_for(13s);
-  EXPECT_NEAR(measure_use().held_share, 0.5, 1e-3);
   run_for(1s);
+  EXPECT_GT(measure_use().held_share, 0.48);
+  sources_[0].is_reachable = true;
+  run_for(100ms);
   EXPECT_NEAR(measure_use().held_share, 0.1, 1e-3);
 }
 
-TEST_F(ZoneShareTest, NewLeaderHoldsEverythingForAWindowAfterTheEarlierLeases) {
+TEST_F(ZoneShareTest, NewLeaderHoldsEverythingUntilTheEarlierLeasesHaveExpired) {
   start_leader();
   allocator_->set_zone_share(0.1);
-  run_for(15s);
+  run_for(kRateLeaseDuration);
   EXPECT_EQ(measure_use().held_share, 1);
   run_for(1s);
   EXPECT_EQ(measure_use().held_share, 0.1);
@@ -253,7 +255,10 @@ TEST_F(ZoneShareTest, FrozenFlowStaysHeldInFull) {
   const double lease_share = 2 * get_rate(0, 1) / 10 / kBudget;
   sources_[0].is_reachable = sources_[1].is_reachable = false;
   allocator_->set_zone_share(0.01);
-  run_for(1min);
+  for (int step = 0; step < 3000; ++step) {
+    run_for(10ms);
+    ASSERT_GT(measure_use().held_share, lease_share);
+  }
   EXPECT_GT(measure_use().silent_share, lease_share);
   EXPECT_GE(measure_use().held_share, measure_use().silent_share);
   EXPECT_LT(measure_use().held_share, 0.15);

@@ -121,6 +121,10 @@ class Planner final : public RecoveryPlanner {
   void describe_budget_use(proto::BudgetStatus& budget) override {
     reporter_.describe_budget_use(budget);
   }
+  ZoneUse measure_zone_use() override {
+    update_zone_share();
+    return allocator_.measure_zone_use();
+  }
   void collect_metrics(MetricList& metrics) const override { reporter_.collect_metrics(metrics); }
 
  private:
@@ -166,6 +170,10 @@ class Planner final : public RecoveryPlanner {
 
   MonotonicTime get_time() const { return context_.get_runtime().get_time(); }
 
+  void update_zone_share() {
+    allocator_.set_zone_share(static_cast<double>(state_.zone_share) / kWholeShare);
+  }
+
   void request_tick() {
     if (!std::exchange(is_busy_, true)) timer_->start(kBusyTickInterval);
   }
@@ -183,6 +191,7 @@ class Planner final : public RecoveryPlanner {
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
     if (schedule_.is_update_due(now)) schedule_.update(now, executor_.estimate_rejoin_time());
+    update_zone_share();
     allocator_.update_leases(now);
     usage_.update_rates(now);
 

@@ -19,6 +19,7 @@
 #include "control/log/takeover_policy.h"
 #include "control/membership/disk_status.h"
 #include "control/membership/intact_copies.h"
+#include "control/recovery/zone_use.h"
 #include "control/state/cluster_state.h"
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
@@ -157,6 +158,7 @@ class RecoveryPlanner {
   virtual void describe_recovery(proto::ClusterStatus& status) = 0;
   // Sets the three lists of use.
   virtual void describe_budget_use(proto::BudgetStatus& budget) = 0;
+  virtual ZoneUse measure_zone_use() = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };
 

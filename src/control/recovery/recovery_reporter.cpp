@@ -250,6 +250,8 @@ void RecoveryReporter::collect_metrics(MetricList& metrics) const {
              counters.failed_steps);
   add_metric(metrics, "buddy_recovery_directives_total",
              "Reconfigurations that recovery asked for.", counters.directives);
+  add_metric(metrics, "buddy_recovery_zone_share_ratio",
+             "The part of the zone budget that this cell may use.", allocator_.get_zone_share());
   for (uint8_t reason = 0; reason < kWaitReasonCount; ++reason) {
     add_metric(
         metrics, "buddy_recovery_waiting_volumes", "Volumes whose recovery cannot proceed yet.",

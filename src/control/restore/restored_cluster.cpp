@@ -1,5 +1,6 @@
 #include "control/restore/restored_cluster.h"
 
+#include "common/seeded_bug.h"
 #include "control/state/snapshot.h"
 #include "rpc/range_codec.h"
 
@@ -30,6 +31,8 @@ proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t hi
     encode_ranges({{to_integer(make_volume_id(cell, 0)), cluster.last_volume_id()}},
                   *cluster.mutable_tentative_name_ids());
     if (cell == kRootCell) cluster.set_restored_cell_count(count);
+    // The cell may have returned the backup's share since.
+    if (!is_bug_seeded("restored_cell_keeps_its_share")) cluster.set_zone_share(0);
   }
   // `state` may itself be a restore that has not heard of every volume.
   SequenceRanges unrecorded_ids = state.unrecorded_volume_ids;

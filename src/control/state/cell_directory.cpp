@@ -61,6 +61,7 @@ void CellDirectory::set_name_status(const std::string& name, CellId cell, NameSt
 
 void CellDirectory::begin_rebuild(uint32_t cell_count) {
   restored_cell_count = cell_count;
+  charges.clear();
   names.clear();
   contested_names.clear();
   for (auto& [cell, record] : cells) record.has_listed_names = false;

@@ -16,6 +16,9 @@
 
 namespace buddy {
 
+// Shares and charges are millionths of the zone budget.
+inline constexpr uint32_t kWholeShare = 1'000'000;
+
 // A cell that has reported or has been removed. Entries are never erased.
 struct CellRecord {
   uint64_t cluster_id = 0;
@@ -42,6 +45,8 @@ struct CellDirectory {
   std::map<CellId, CellRecord> cells;
   // The cells below this number existed at the root's last restore, also if its backup lacked them.
   uint32_t restored_cell_count = 0;
+  // See ShareLedger. A cell has one from its first report since the root's last restore.
+  std::map<CellId, uint32_t> charges;
   // Of volumes and racks, without unused ones.
   absl::btree_map<NameKey, NameStatus> names;
   // Derived: those that several cells have. Only restores lead to that.
@@ -55,7 +60,7 @@ struct CellDirectory {
   void put_cell(const proto::CellEntry& entry);
   void change_names(const proto::NameChanges& changes);
   void set_name_status(const std::string& name, CellId cell, NameStatus status);
-  // Discards the names, which every cell must then list again.
+  // Discards the names and the charges, which every cell must then report again.
   void begin_rebuild(uint32_t cell_count);
 };
 

@@ -243,6 +243,8 @@ struct ClusterState {
   // The root cell's cluster_id, or 0 until that cell has answered.
   uint64_t root_cluster_id = 0;
   CellDirectory directory;
+  // The part of the zone budget that this cell may lease.
+  uint32_t zone_share = kWholeShare;
 
   proto::ClusterSettings settings;  // Every field is present.
   uint64_t replay_bytes = 0;

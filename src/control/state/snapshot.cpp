@@ -116,6 +116,7 @@ proto::ClusterEntry encode_cluster(const ClusterState& state) {
   encode_ranges(state.unrecorded_volume_ids, *entry.mutable_unrecorded_volume_ids());
   encode_ranges(state.tentative_name_ids, *entry.mutable_tentative_name_ids());
   entry.set_root_cluster_id(state.root_cluster_id);
+  if (state.zone_share != kWholeShare) entry.set_zone_share(state.zone_share);
   entry.set_restored_cell_count(state.directory.restored_cell_count);
   return entry;
 }
@@ -172,6 +173,11 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   }
   for (const auto& [cell, record] : state.directory.cells)
     *entries.emplace_back().mutable_put_cell() = encode_cell(cell, record);
+  for (const auto& [cell, charge] : state.directory.charges) {
+    proto::ChargeEntry& entry = *entries.emplace_back().mutable_set_charge();
+    entry.set_cell(to_integer(cell));
+    entry.set_charge(charge);
+  }
   // These entries precede the volumes, so they erase no copy.
   for (const VolumeId volume : state.diverged_volumes) {
     entries.emplace_back().mutable_record_divergence()->set_volume(to_integer(volume));

@@ -218,6 +218,12 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kChangeNames:
       state_.directory.change_names(entry.change_names());
       break;
+    case Entry::kSetZoneShare:
+      state_.zone_share = entry.set_zone_share();
+      break;
+    case Entry::kSetCharge:
+      state_.directory.charges[CellId{entry.set_charge().cell()}] = entry.set_charge().charge();
+      break;
     case Entry::kJoinRoot:
       state_.root_cluster_id = entry.join_root();
       break;
@@ -613,6 +619,7 @@ void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
   state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
   state_.tentative_name_ids = decode_ranges(entry.tentative_name_ids());
   state_.root_cluster_id = entry.root_cluster_id();
+  state_.zone_share = entry.has_zone_share() ? entry.zone_share() : kWholeShare;
   state_.directory.begin_rebuild(entry.restored_cell_count());
   changes_.are_settings_changed = true;
 }
