@@ -1,6 +1,6 @@
 # Cells
 
-This is a design. Nothing in it is built or model-checked, and step 0 does the latter. Figures are marked *real* (one run of 0.3.0
+This began as a design. The sections on the link, names and restores describe what was built, and the last section lists how that differs from the design. Figures are marked *real* (one run of 0.3.0
 on separate machines), *model* (earlier studies with the fleet simulator, on a loaded machine) or *computed*. None was measured for this entry.
 
 ## Problem
@@ -26,8 +26,8 @@ they say nothing about what cells share. Only 250 servers meet the goal in every
   All copies of a volume are in one cell. Cells have the numbers 0 to 255, which are never reused.
 - Cell 0 is also the **root**. Its log holds what must be decided once: which cell has each name, each cell's share of the zone
   budget, and the settings, keys and cluster version. There is no new kind of process.
-- Every other leader keeps one **link** to the root's leader, a `ControllerConnection` with its administrator's key. The root calls
-  the same handlers directly, so one cell alone needs no link and no further append.
+- Every leader, the root's included, keeps one **link** to the root's leader, a `ControllerConnection` with its administrator's key.
+  One cell alone has no link and no further append.
 - The top 8 bits of a `VolumeId` are its cell.
 
 Two rules give most of the arguments:
@@ -37,21 +37,8 @@ Two rules give most of the arguments:
 
 ### The link
 
-A cell has one `CellReport` in flight, and the root answers it once its effects are durable. The root also answers a waiting report
-at once when it has news. Otherwise the cell sends one each second, which costs no append.
-
-| direction | content |
-| --- | --- |
-| `CellReport` | Cell, `cluster_id`, an epoch from the cell's counter, one `NameRange`, the held share and the demand, the version, the revocations that the root lacks, and the highest root epoch that the cell has seen |
-| `CellAnswer` | An epoch from the root's counter, the refused names, the share, and whichever of settings, keys and version the cell lacks |
-
-Each side logs the other's epoch with each change, and ignores a message with a lower one. Epochs rise through takeovers and restores,
-so that one comparison discards duplicates, delayed messages and deposed leaders. A new session abandons the report in flight.
-Neither side speaks while its log is unverified.
-
-An epoch from the future shows a rollback. If the root's log lacks the epoch that a cell has seen, the root [rebuilds](#restores). If a
-cell's log lacks the one that the root has recorded, an unconfirmed restore continues above it, as it does for a server's term. Otherwise
-the root refuses the link and reports that. **A link never stops a leader,** so a fault here cannot spread to failovers.
+A cell has one `CellReport` in flight, and the root answers it after an append. `docs/cell-protocol.md` has the four rules that make this
+a call between the two logs. Neither side speaks while its log is unverified. **A link never stops a leader,** so a fault here cannot spread to failovers.
 
 The root records a cell's `cluster_id` at its first report, and refuses another one under that number. So an empty log cannot pass for a lost cell.
 
@@ -96,22 +83,16 @@ names cell 0. A new cell starts with `last_volume_id = cell << 56`. Assert that 
 | A directory in its own log | A cell and that log | Three more processes, and another backup and restore |
 | **A directory in the root's log** | A cell and the root | Chosen. Creations are as available as today, with one log |
 
-The directory maps a name to a cell. The root's own volumes are their own entries, so an existing cluster needs no conversion.
-750,000 entries take about 50 MB (computed). One message does all the work:
+The directory has an entry for each name and its cell, also for the root's own volumes. 750,000 entries take about 50 MB (computed).
+Each session begins by listing all names, in pages of 2,000, and the root logs only the differences.
 
-> `NameRange{first, end, held, requested}`: in this range of names, this cell has exactly these.
-
-`held` are the names of its volumes, and those granted to a creation that is still in progress. The root deletes the cell's other entries in the range,
-and grants each requested name that is free or already the cell's. A claim and a release are ranges of one name. Each session begins by sending all
-names, in pages of 10,000 between the claims, and the root logs only the differences.
-
-- **Create.** The leader reserves the name in memory, as `VolumeCreator` does today, and requests it. After the grant it appends the volume.
+- **Create.** The leader requests the names, and appends the volumes after the grant.
 - **Delete.** Once the deletion is durable, the leader releases the name. The command waits up to 2 s for that.
-- **Refusal.** The root asks the holding cell for a report on that name, and refuses once that has listed it, or after 2 s. The message names that cell.
+- **Refusal.** The root refuses at once, and the message names the holding cell.
 
 **Invariant:** if a cell would answer a lookup of a name, or can still append a volume with it, the directory maps that name to that cell.
 
-An append follows the grant. An entry ends only through a range without the name. Its sender had applied the whole log and had no such reservation,
+An append follows the grant. An entry ends only through a release, or a page without the name. Its sender had applied the whole log and had no such reservation,
 and no earlier leader can append after its takeover. Any later creation in that cell requests the name with a higher epoch, so the root either handles
 it after the release, or ignores the release. A crash between the grant and the append leaves an unused entry, which the next session's pages remove.
 No timeout frees a name.
@@ -122,7 +103,7 @@ for 1 s, is rebuilding, or may not tell this key, the client asks every cell. A 
 
 **Placement.** The command or API daemon gets each cell's free space and load from the root, and draws a cell in proportion to its free space, among those that
 report and are not overloaded. A request stays with that cell once it has a ticket. `--cell` overrides the choice. `create --count` becomes one
-request per cell, and is atomic only within each. `recovered-ID` and `superseded-ID` need no claim, and creation refuses these forms for another cell's identifiers.
+request per cell, and is atomic only within each. `recovered-ID` and `superseded-ID` need no claim, and creation refuses these forms.
 
 A rack is claimed in the same directory, as `ZONE/RACK`, which no volume can be named. Only a rack's first server waits for that. A rack that a wrong file puts into a second
 cell is therefore refused, and cannot get its budget twice.
@@ -213,13 +194,13 @@ processes, and refuses another cell's file. A sole etcd survivor counts as a res
 
 **Another cell.** Its volumes are confirmed from its own servers, without the root. The directory has not gone back, but the cell may have a volume again that it had deleted, and whose name another cell now uses.
 
-- It sends no range until `control confirm`, because an absent server may have any name. So the root keeps all its entries.
-- It then sends all its names as `requested`, and answers a lookup of a name only after its grant. A refused volume becomes `superseded-ID`. That is right, because the entry could only end after a durable deletion.
+- It sends no name until `control confirm`, because an absent server may have any name. So the root keeps all its entries.
+- It then sends all its names as *tentative*, and answers a lookup of a name only after its grant. A refused volume becomes `superseded-ID`. That is right, because the entry could only end after a durable deletion.
 - `confirm-names` states that no volume of that name was deleted after the backup. The entry then still exists, so it works without the root.
 - Its share is 0 until the root answers, because the backup may hold one that it has since returned. The charge stays, and falls by step 3, as after a takeover.
 
 **The root.** It discards the directory and the charges, and *rebuilds*: it grants no name and raises no share until every cell has sent all its names and its held share. The list of cells comes from
-the inventory of `control confirm`, since the backup may lack one. The other cells keep their names and shares, so both invariants hold meanwhile. `held` names are entered first, and the root's own are requested last.
+the controller's `cell_count`, since the backup may lack one. The other cells keep their names and shares, so both invariants hold meanwhile. The root's own names are tentative, like those of any restored cell.
 
 **Several at once.** If the root is not among them, the directory decides. Otherwise two restored cells may request one name, and nothing says which volume is later. Neither gets it until
 `confirm-names NAME --cell N`. Two cells that both hold a name can only follow a false statement or a resumed memory image. The root then reports `duplicate_name`, and refers to neither.
@@ -304,3 +285,22 @@ A second reader checked the arguments for names, shares and restores by hand, an
 3. **Idle shares follow the cells' sizes,** not their number. An existing cluster of 2,000 servers that gains a cell of 250 would otherwise begin a zone's heal with half of the budget.
 4. **Measure the elections before building on an etcd per cell.** The 99th percentile is the slowest of eight takeovers, and one alone took up to 0.75 s in the model. So step 8 comes first, and may reverse that choice.
 5. `LogVerifier::check_log` walks all disks for each batch of lookups while a controller is absent, which is during every zone outage. It needs a counter before the goal is measured.
+
+## What building it changed
+
+| design | built | why |
+| --- | --- | --- |
+| Each side logs the other's epoch with each change | No epoch is logged | A leader that appends after its session began had the whole log within the root's term. The root then needs only the highest epoch of its own term, in memory |
+| The root answers a waiting report when it has news | The cell polls once a second | Settings and keys arrive within 2 s, and nothing else is urgent |
+| An idle report is answered at once | After the root's next periodic append | A new leader of a cell can reach a deposed root first, and would take an old share from it |
+| The root calls the handlers directly, and its volumes are their own entries | It uses the link to itself | Names, restores and shares then have one path, with no case for cell 0. It costs that cell one more append per creation |
+| A refusal first asks the holding cell | It does not | The replies to a deletion and to a failed creation wait for the release, so only a cut link leaves a stale entry, and then the question has no answer either |
+| One `NameRange` for claims, releases and pages | A page and four lists | A creation of 10,000 scattered names would have needed as many ranges |
+| A restored cell requests its names | It lists them as tentative | After the loss of all logs, the root awaits the cell's names and the cell awaits the root's grants. Tentative entries end that wait, and show two equal claims |
+| `control confirm` lists the cells | The controller's `cell_count` does | It is known at the restore itself. The price is a rolling restart of the root's controllers for a new cell |
+
+The first version of the code never told the root of a name that `confirm-names` had made held, so the other cell stayed ambiguous until the next session. The model
+found that. With 3 faults and 3 creations, `models/cell_names.pml` passes with 67 million states in 329 s. CI runs smaller bounds, and nine removed rules give counterexamples.
+
+Two further faults were found by reading. A new cell would have started with its release's newest version, and the root would have adopted it without a finalization.
+And a client could make a restore continue at term 2^30, although an epoch has 24 bits for the term.

@@ -20,6 +20,12 @@
 #define CREATION_COUNT 2
 #endif
 
+#ifdef ONLY_RESTORES
+#define HAS_TAKEOVERS false /* Nor abandoned reports. */
+#else
+#define HAS_TAKEOVERS true
+#endif
+
 /* NameStatus. */
 #define UNUSED 0
 #define TENTATIVE 1
@@ -118,10 +124,9 @@ inline clear_report(message) {
   message.is_requested = false
 }
 
-/* What the leader would report in a new session. */
 inline abandon_report(cell) {
   if
-  :: !abandoned[cell].exists && report[cell].exists && answer[cell] == NO_ANSWER ->
+  :: HAS_TAKEOVERS && !abandoned[cell].exists && report[cell].exists && answer[cell] == NO_ANSWER ->
      abandoned[cell].exists = true;
      abandoned[cell].has_page = report[cell].has_page;
      abandoned[cell].has_status = report[cell].has_status;
@@ -280,7 +285,7 @@ end:
      }
 
   /* Faults. */
-  :: d_step { fault_count < FAULT_COUNT -> fault_count++; replace_leader(cell) }
+  :: d_step { HAS_TAKEOVERS && fault_count < FAULT_COUNT -> fault_count++; replace_leader(cell) }
 #ifdef REMOVE_APPEND_BEFORE_REPORT
   :: d_step { /* A deposed leader without the volume begins a session with the root's new leader. */
        !abandoned[cell].exists && fault_count > 0 && !has_listed[cell] && answer[cell] == NO_ANSWER ->
@@ -320,7 +325,7 @@ end:
 active proctype run_root() {
 end:
   do
-  :: d_step { fault_count < FAULT_COUNT -> fault_count++; replace_root_leader() }
+  :: d_step { HAS_TAKEOVERS && fault_count < FAULT_COUNT -> fault_count++; replace_root_leader() }
   :: d_step {
        fault_count < FAULT_COUNT ->
        fault_count++;

@@ -37,10 +37,12 @@ std::array<std::string, 3> get_scope_names(const SimulatedServer& server) {
 
 BudgetChecker::BudgetChecker(Deployment& deployment) : deployment_(deployment) {
   deployment.add_state_observer([this] { record_budgets(); });
-  deployment.get_network().set_link_observer([this](const StreamIdentity& stream, ByteSpan bytes) {
-    if (!SimulatedServer::is_fill_port(stream.port)) return;
-    deployment_.get_observations().record_result(count_transfer(stream, bytes.size()));
-  });
+  deployment.get_network().set_link_observer(
+      [this](const StreamIdentity& stream, ByteSpan bytes) {
+        if (!SimulatedServer::is_fill_port(stream.port)) return;
+        deployment_.get_observations().record_result(count_transfer(stream, bytes.size()));
+      },
+      deployment.get_options().cell);
 }
 
 void BudgetChecker::record_budgets() {

@@ -21,6 +21,8 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kMaxRoundTrip = 400ms;
 constexpr Duration kMaxDiskLatency = 100ms;
 constexpr Duration kMaxLogLatency = 300ms;
+// Above a planned move with the slowest links and disks of a schedule.
+constexpr Duration kMaxFaultFreeStall = 1s;
 
 // The longest time that a packet sent at `now`, behind `load_bytes`, can take unless it is lost.
 std::optional<Duration> get_max_delay(const SimulatedNetwork& network,
@@ -197,6 +199,11 @@ Result<> StallChecker::check_stall(const RequestWait& wait, Duration conditions_
   const Duration now = deployment_.get_world().get_time();
   const Duration stall = now - get_stall_start_time(wait, conditions_start_time);
   longest_stall_ = std::max(longest_stall_, stall);
+  if (deployment_.get_observations().is_free_of_faults && stall > kMaxFaultFreeStall) {
+    return make_violation(
+        "containment: {} has waited {:.1f} s for volume {} without a fault in its cell",
+        wait.client->get_name(), to_seconds(stall), wait.volume);
+  }
   if (stall <= kStallBound) return {};
   return make_violation("stall bound: {} has waited {:.1f} s for volume {} under the conditions",
                         wait.client->get_name(), to_seconds(stall), wait.volume);

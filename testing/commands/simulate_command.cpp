@@ -9,6 +9,7 @@ class SimulateCommand : public Command {
     options.add("--seed", range_.first_seed, "Seed of the first schedule");
     options.add("--count", range_.count, "Number of schedules, with consecutive seeds");
     options.add("--jobs", range_.job_count, "Number of worker processes");
+    options.add("--cells", range_.options.cell_count, "Number of cells, from 1 to 3");
     options.add_flag("--verbose", range_.options.is_verbose,
                      "Print every fault, log record and message");
     options.add_flag("--hold-faults", range_.options.holds_faults,

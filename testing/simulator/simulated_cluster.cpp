@@ -6,7 +6,7 @@
 #include "checkers/durability_checker.h"
 #include "checkers/violation.h"
 #include "common/check.h"
-#include "simulator/schedule/lineage_workload.h"
+#include "simulator/schedule/workload.h"
 #include "storage/format.h"
 
 namespace buddy {
@@ -79,7 +79,7 @@ Result<proto::AdminReply> SimulatedCluster::execute_request(proto::AdminRequest 
 }
 
 VolumeId SimulatedCluster::create_volume(uint64_t size_bytes) {
-  const std::string name = fmt::format("volume-{}", ++created_volume_count_);
+  const std::string name = add_cell_prefix(fmt::format("volume-{}", ++created_volume_count_));
   const auto reply = execute_request(make_create_request(name, size_bytes));
   if (reply) return get_state().volume_ids.at(name);
   get_observations().record_result(
@@ -275,7 +275,7 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
   }
   stop_guests();
   for (const auto& [name, volume] : std::map(get_state().volume_ids)) {
-    if (LineageWorkload::owns_volume(get_volume(volume))) continue;
+    if (!Workload::owns_volume(get_volume(volume))) continue;
     // The client learns only from a request that an earlier attach has fenced it.
     Result<> result = execute_io(volume, VolumeHistory::Kind::kRead, 0, 1);
     if (result || result.error().code == ErrorCode::kFenced) result = read_written_blocks(volume);

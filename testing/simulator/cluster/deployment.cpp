@@ -11,6 +11,21 @@ namespace {
 
 const Credential kClusterCredential(make_shared_cluster_key({std::byte{1}}));
 
+std::string make_cell_prefix(CellId cell) {
+  return cell == kRootCell ? "" : fmt::format("cell-{}-", cell);
+}
+
+std::vector<std::string> list_controller_addresses(CellId cell) {
+  std::vector<std::string> addresses;
+  for (uint32_t index = 0; index < Deployment::kControllerCount; ++index)
+    addresses.push_back(fmt::format("{}controller-{}:7000", make_cell_prefix(cell), index));
+  return addresses;
+}
+
+std::vector<std::string> list_root_addresses(CellId cell) {
+  return cell == kRootCell ? std::vector<std::string>() : list_controller_addresses(kRootCell);
+}
+
 }  // namespace
 
 std::string describe_volume(const ClusterState& state, const Volume& volume) {
@@ -32,9 +47,10 @@ std::string describe_volume(const ClusterState& state, const Volume& volume) {
 
 Deployment::Deployment(ClusterOptions options)
     : options_(std::move(options)),
-      world_(options_.seed),
+      own_world_(options_.world ? nullptr : std::make_unique<SimulatedWorld>(options_.seed)),
+      world_(options_.world ? *options_.world : *own_world_),
       log_(world_),
-      frame_monitor_(world_.get_network()),
+      frame_monitor_(world_.get_network(), options_.cell),
       state_machine_(std::make_unique<StateMachine>()) {
   if (options_.is_verbose) {
     set_log_sink(LogLevel::kDebug,
@@ -52,15 +68,16 @@ Deployment::Deployment(ClusterOptions options)
   });
   log_.set_append_observer([this](const std::string& record) { apply_record(record); });
   std::vector<const SimulatedHost*> member_hosts;
-  for (uint32_t index = 0; index < kControllerCount; ++index) {
-    controller_addresses_.push_back(fmt::format("controller-{}:7000", index));
-  }
+  controller_addresses_ = list_controller_addresses(options_.cell);
   for (uint32_t index = 0; index < kControllerCount; ++index) {
     controllers_.emplace_back(
         world_, log_,
-        ControllerOptions{.name = fmt::format("controller-{}", index),
+        ControllerOptions{.name = add_cell_prefix(fmt::format("controller-{}", index)),
                           .index = index,
                           .controller_addresses = controller_addresses_,
+                          .cell = options_.cell,
+                          .cell_count = options_.cell_count,
+                          .root_addresses = list_root_addresses(options_.cell),
                           .listen_address = controller_addresses_[index],
                           .credential = kClusterCredential,
                           .position_path = "position",
@@ -72,23 +89,35 @@ Deployment::Deployment(ClusterOptions options)
   for (SimulatedController& controller : controllers_) controller.start();
   for (uint32_t index = 0; index < options_.server_count; ++index) add_server();
 
-  client_options_ = {.controller_addresses = controller_addresses_,
+  client_options_ = {.controller_addresses = list_controller_addresses(kRootCell),
                      .credential = derive_client_credential(kClusterCredential),
                      .io_timeout = options_.io_timeout};
+  for (uint32_t number = 0; options_.cell_count > 1 && number < options_.cell_count; ++number)
+    client_options_.cells[CellId{number}] = list_controller_addresses(CellId{number});
   for (uint32_t index = 0; index < options_.client_count; ++index) {
-    clients_.emplace_back(world_, fmt::format("client-{}", index), client_options_, observations_)
+    clients_
+        .emplace_back(world_, add_cell_prefix(fmt::format("client-{}", index)), client_options_,
+                      observations_)
         .start();
   }
   add_gateways();
-  administrator_host_ = &world_.add_host("administrator");
-  administrator_host_->set_versions(kTestReleaseVersions);
+  administrator_host_ = &world_.add_host(add_cell_prefix("administrator"));
+  replace_administrator(*administrator_host_);
+}
+
+std::string Deployment::add_cell_prefix(std::string_view name) const {
+  return make_cell_prefix(options_.cell).append(name);
+}
+
+void Deployment::replace_administrator(SimulatedHost& host) {
+  host.set_versions(kTestReleaseVersions);
   administrator_ = std::make_unique<SimulatedAdministrator>(
-      *administrator_host_, controller_addresses_, kClusterCredential);
+      host, controller_addresses_, kClusterCredential, list_root_addresses(options_.cell));
 }
 
 void Deployment::add_gateways() {
   for (uint32_t index = 0; index < options_.gateway_count; ++index) {
-    const std::string name = fmt::format("gateway-{}", index);
+    const std::string name = add_cell_prefix(fmt::format("gateway-{}", index));
     GatewayOptions options{.client = client_options_,
                            .listen_addresses = {fmt::format("{}:{}", name, kNbdPort)}};
     options.client.gateway_name = name;
@@ -99,7 +128,10 @@ void Deployment::add_gateways() {
     options.is_local = index % 2 == 0;
     options.has_proxy = options_.has_guest_proxy;
     options.may_force = options_.may_guests_force;
-    clients_.emplace_back(world_, fmt::format("guest-{}", index), options, observations_).start();
+    clients_
+        .emplace_back(world_, add_cell_prefix(fmt::format("guest-{}", index)), options,
+                      observations_)
+        .start();
   }
 }
 
@@ -118,7 +150,7 @@ Client& Deployment::get_control_client() {
 
 Deployment::~Deployment() {
   // A destructor may send, and the observers are already gone.
-  world_.get_network().set_send_observer({});
+  world_.get_network().set_send_observer({}, options_.cell);
   if (options_.is_verbose) set_log_sink(LogLevel::kError, {});
 }
 
@@ -135,18 +167,19 @@ std::vector<SimulatedProcess*> Deployment::list_processes() {
 SimulatedServer& Deployment::add_server() {
   const size_t index = servers_.size();
   SimulatedServer& server = servers_.emplace_back(
-      world_,
-      ServerOptions{.name = fmt::format("server-{}", index),
-                    .loop_count = options_.loop_count,
-                    .zone = fmt::format("zone-{}", index % options_.zone_count),
-                    .rack = fmt::format("rack-{}", index / options_.zone_count % 2),
-                    .physical_host = fmt::format(
-                        "host-{}", options_.host_count == 0 ? index : index % options_.host_count),
-                    .controller_addresses = controller_addresses_,
-                    .credential = derive_credential(
-                        kClusterCredential, {fmt::format("server-{}", index), KeyRole::kServer}),
-                    .capacity_bytes = options_.capacity_bytes,
-                    .cache_bytes = options_.cache_bytes});
+      world_, ServerOptions{
+                  .name = add_cell_prefix(fmt::format("server-{}", index)),
+                  .loop_count = options_.loop_count,
+                  .zone = fmt::format("zone-{}", index % options_.zone_count),
+                  .rack = add_cell_prefix(fmt::format("rack-{}", index / options_.zone_count % 2)),
+                  .physical_host = fmt::format(
+                      "host-{}", options_.host_count == 0 ? index : index % options_.host_count),
+                  .controller_addresses = controller_addresses_,
+                  .credential = derive_credential(
+                      kClusterCredential,
+                      {add_cell_prefix(fmt::format("server-{}", index)), KeyRole::kServer}),
+                  .capacity_bytes = options_.capacity_bytes,
+                  .cache_bytes = options_.cache_bytes});
   server.start();
   return server;
 }
@@ -183,10 +216,9 @@ void Deployment::wipe_control_plane(const std::function<void()>& on_log_final,
   survivor.head = {get_state().term, surviving_record_count, surviving_record_count > 0};
   log_.restore_state(std::move(survivor));
   // The old one would ignore leaders with lower terms.
-  SimulatedHost& host = world_.add_host(fmt::format("administrator-{}", world_.get_hosts().size()));
-  host.set_versions(kTestReleaseVersions);
-  administrator_ =
-      std::make_unique<SimulatedAdministrator>(host, controller_addresses_, kClusterCredential);
+  SimulatedHost& host =
+      world_.add_host(add_cell_prefix(fmt::format("administrator-{}", world_.get_hosts().size())));
+  replace_administrator(host);
   for (SimulatedController& controller : controllers_) controller.start();
 }
 
@@ -200,6 +232,10 @@ const ClusterState& Deployment::get_state() const {
 
 void Deployment::add_state_observer(std::function<void()> observer) {
   state_observers_.push_back(std::move(observer));
+}
+
+void Deployment::add_record_observer(std::function<void()> observer) {
+  record_observers_.push_back(std::move(observer));
 }
 
 SimulatedServer& Deployment::get_server(DiskId disk) {
@@ -289,6 +325,7 @@ void Deployment::apply_record(const std::string& record) {
   CHECK(decoded.ParseFromString(record));
   const Result<StateChanges> changes = state_machine_->apply_record(decoded);
   if (!changes) fail_check(__FILE__, __LINE__, changes.error().message);
+  for (const auto& observer : record_observers_) observer();
   if (changes->volumes.empty() && changes->disks.empty() && !changes->are_settings_changed) return;
   for (const auto& observer : state_observers_) observer();
 }

@@ -39,12 +39,16 @@ struct ClusterOptions {
   uint32_t host_count = 0;
   // Prints every fault, log record and message on standard output.
   bool is_verbose = false;
+  // Set by SimulatedCells.
+  SimulatedWorld* world = nullptr;
+  CellId cell = kRootCell;
+  uint32_t cell_count = 1;
 };
 
 // The configuration and every copy's coverage, on one line.
 std::string describe_volume(const ClusterState& state, const Volume& volume);
 
-// The processes of one simulated cluster, and what an observer outside them can know.
+// The processes of one simulated cluster or cell, and what an observer outside them can know.
 class Deployment {
  public:
   static constexpr uint32_t kControllerCount = 3;
@@ -55,6 +59,8 @@ class Deployment {
 
   const ClusterOptions& get_options() const { return options_; }
   static const Credential& get_credential();
+  // Makes the name of a host, a rack or a volume unique among the cells.
+  std::string add_cell_prefix(std::string_view name) const;
   const std::vector<std::string>& get_controller_addresses() const { return controller_addresses_; }
   SimulatedWorld& get_world() { return world_; }
   SimulatedNetwork& get_network() { return world_.get_network(); }
@@ -87,6 +93,8 @@ class Deployment {
   const ClusterState& get_state() const;
   // Runs after each record that changes a volume, a disk or the settings.
   void add_state_observer(std::function<void()> observer);
+  // Runs after every record.
+  void add_record_observer(std::function<void()> observer);
 
   // `disk` is in get_state(), possibly as lost.
   SimulatedServer& get_server(DiskId disk);
@@ -105,15 +113,18 @@ class Deployment {
  private:
   void print_log_record(std::string_view event, std::string_view fields);
   void add_gateways();
+  void replace_administrator(SimulatedHost& host);
   void apply_record(const std::string& record);
 
   ClusterOptions options_;
-  SimulatedWorld world_;
+  std::unique_ptr<SimulatedWorld> own_world_;
+  SimulatedWorld& world_;
   SimulatedLog log_;
   FrameMonitor frame_monitor_;
   Observations observations_;
   std::unique_ptr<StateMachine> state_machine_;
   std::vector<std::function<void()>> state_observers_;
+  std::vector<std::function<void()>> record_observers_;
   std::vector<std::string> controller_addresses_;
   std::deque<SimulatedController> controllers_;
   std::deque<SimulatedServer> servers_;

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "rpc/admin.pb.h"
+#include "rpc/cells.pb.h"
 #include "rpc/control.pb.h"
 #include "rpc/frame_codec.h"
 #include "simulator/cluster/nbd_guest.h"
@@ -18,6 +19,17 @@ std::string describe_server_message(proto::ServerMessage message) {
 std::string describe_controller_message(proto::ControllerMessage message) {
   message.clear_position();
   return message.ShortDebugString();
+}
+
+std::string describe_cell_report(proto::CellReport report) {
+  report.clear_settings();
+  report.clear_load();
+  return report.ShortDebugString();
+}
+
+std::string describe_cell_answer(proto::CellAnswer answer) {
+  answer.clear_settings();
+  return answer.ShortDebugString();
 }
 
 std::string describe_header(const ObservedFrame& frame) {
@@ -46,14 +58,18 @@ std::string describe_frame(const ObservedFrame& frame) {
       return frame.decode_message<proto::AdminRequest>().ShortDebugString();
     case FrameType::kAdminReply:
       return frame.decode_message<proto::AdminReply>().ShortDebugString();
+    case FrameType::kCellReport:
+      return describe_cell_report(frame.decode_message<proto::CellReport>());
+    case FrameType::kCellAnswer:
+      return describe_cell_answer(frame.decode_message<proto::CellAnswer>());
     default:
       return frame.type < FrameType::kClientHello ? "" : describe_header(frame);
   }
 }
 
-FrameMonitor::FrameMonitor(SimulatedNetwork& network) {
+FrameMonitor::FrameMonitor(SimulatedNetwork& network, CellId cell) {
   network.set_send_observer(
-      [this](const StreamIdentity& stream, ByteSpan bytes) { handle_bytes(stream, bytes); });
+      [this](const StreamIdentity& stream, ByteSpan bytes) { handle_bytes(stream, bytes); }, cell);
 }
 
 void FrameMonitor::handle_bytes(const StreamIdentity& stream, ByteSpan bytes) {

@@ -39,7 +39,8 @@ class FrameMonitor {
  public:
   using Observer = std::function<void(const ObservedFrame&)>;
 
-  explicit FrameMonitor(SimulatedNetwork& network);
+  // It sees what the hosts of `cell` send.
+  FrameMonitor(SimulatedNetwork& network, CellId cell);
 
   // Observers run inside production code, so they may inspect it but not call it.
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }

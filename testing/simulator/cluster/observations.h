@@ -86,6 +86,8 @@ struct Observations {
   bool is_control_log_rolled_back = false;
   // When the latest fault began. The stall bound counts from there.
   Duration last_fault_time{};
+  // Only other cells have faults, which must not stall the requests of this one.
+  bool is_free_of_faults = false;
 
   // How often each fault, protocol step and check occurred. They show what a run has exercised.
   std::map<std::string, uint64_t, std::less<>> counters;

@@ -11,14 +11,21 @@ namespace buddy {
 
 SimulatedAdministrator::SimulatedAdministrator(Runtime& runtime,
                                                std::vector<std::string> controller_addresses,
-                                               const Credential& credential)
+                                               const Credential& credential,
+                                               std::vector<std::string> root_addresses)
     : runtime_(runtime),
       connection_(
           connect_controllers(runtime, std::move(controller_addresses), credential,
                               {.on_session_started = [this] { repeat_requests(); },
-                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {}
+                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
+  if (!root_addresses.empty())
+    root_ =
+        std::make_unique<SimulatedAdministrator>(runtime, std::move(root_addresses), credential);
+}
 
 void SimulatedAdministrator::submit_request(proto::AdminRequest request, Callback callback) {
+  if (root_ && request.has_update_settings())
+    return root_->submit_request(std::move(request), std::move(callback));
   if (request.request_id() == 0) request.set_request_id(runtime_.generate_random() | 1);
   connection_->send_to_leader(FrameType::kAdminRequest, request);
   const uint64_t request_id = request.request_id();

@@ -17,12 +17,15 @@ class SimulatedAdministrator {
  public:
   using Callback = std::function<void(Result<proto::AdminReply>)>;
 
+  // With `root_addresses`, it sends the changes of settings there.
   SimulatedAdministrator(Runtime& runtime, std::vector<std::string> controller_addresses,
-                         const Credential& credential);
+                         const Credential& credential,
+                         std::vector<std::string> root_addresses = {});
 
   // Keeps a request_id that is already set. `callback` may be empty.
   void submit_request(proto::AdminRequest request, Callback callback = {});
-  bool is_idle() const { return pending_requests_.empty(); }
+  bool is_idle() const { return pending_requests_.empty() && (!root_ || root_->is_idle()); }
+  size_t get_pending_count() const { return pending_requests_.size(); }
   bool has_pending_removal() const;
   // These return whether an unanswered request asks for the change. Each request justifies it once.
   bool claim_creation(const std::string& volume_name);
@@ -41,6 +44,7 @@ class SimulatedAdministrator {
   Runtime& runtime_;
   std::map<uint64_t, PendingRequest> pending_requests_;
   std::unique_ptr<ControllerConnection> connection_;
+  std::unique_ptr<SimulatedAdministrator> root_;
 };
 
 // Reserves the volume for a forced rollback or an unforced deletion, and returns `request` with the

@@ -37,7 +37,8 @@ struct FaultKind {
 
 // A random volume of the block workload, or null.
 const Volume* select_volume(const FaultTarget& target);
-// Blocks the directions between different hosts that `is_blocked` selects.
+// Blocks the directions between different hosts that `is_blocked` selects, if one of the two is in
+// the cell of `target`.
 FaultRepair block_links(
     const FaultTarget& target,
     const std::function<bool(const SimulatedHost&, const SimulatedHost&)>& is_blocked);

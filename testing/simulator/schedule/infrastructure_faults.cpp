@@ -253,10 +253,12 @@ constexpr FaultKind kFaults[] = {
 FaultRepair block_links(
     const FaultTarget& target,
     const std::function<bool(const SimulatedHost&, const SimulatedHost&)>& is_blocked) {
+  const CellId cell = target.cluster.get_options().cell;
   std::vector<Direction> directions;
   for (const SimulatedHost& source : target.cluster.get_world().get_hosts()) {
     for (const SimulatedHost& destination : target.cluster.get_world().get_hosts()) {
-      if (&source != &destination && is_blocked(source, destination)) {
+      const bool is_in_cell = source.get_cell() == cell || destination.get_cell() == cell;
+      if (&source != &destination && is_in_cell && is_blocked(source, destination)) {
         directions.emplace_back(&source, &destination);
       }
     }

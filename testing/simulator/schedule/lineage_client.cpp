@@ -18,7 +18,8 @@ bool is_contention(const Error& error) {
 }  // namespace
 
 LineageClient::LineageClient(SimulatedCluster& cluster)
-    : SimulatedProcess(cluster.get_world(), "lineage-client"), cluster_(cluster) {
+    : SimulatedProcess(cluster.get_world(), cluster.add_cell_prefix("lineage-client")),
+      cluster_(cluster) {
   start();
 }
 

@@ -2,7 +2,7 @@
 
 #include "simulator/schedule/faults.h"
 
-#include "simulator/schedule/lineage_workload.h"
+#include "simulator/schedule/workload.h"
 
 namespace buddy {
 namespace {
@@ -214,7 +214,7 @@ const Volume* select_volume(const FaultTarget& target) {
   const auto& volumes = target.cluster.get_state().volumes;
   if (volumes.size() == 0) return nullptr;
   const Volume& volume = target.random.select_element(volumes).second;
-  return LineageWorkload::owns_volume(volume) ? nullptr : &volume;
+  return Workload::owns_volume(volume) ? &volume : nullptr;
 }
 
 std::span<const FaultKind> list_operations() {

@@ -23,9 +23,11 @@ class ControlPlaneRestore {
         workload_(cluster),
         injector_(cluster, workload_) {}
 
-  Result<> run_steps() {
+  Result<> run_steps(const std::function<void()>& before_loss) {
     if (lineage_ != nullptr) lineage_->resume();
-    RETURN_IF_ERROR(take_backup_under_faults());
+    inject_faults_around_backup();
+    if (before_loss) before_loss();
+    RETURN_IF_ERROR(wait_for_replies());
     // A restore loses the outcome of pending snapshots and rollbacks, which the model must know.
     if (lineage_ != nullptr) {
       RETURN_IF_ERROR(restore_service(cluster_));
@@ -77,7 +79,7 @@ class ControlPlaneRestore {
     cluster_.run_for(random_.generate_between(0s, duration));
   }
 
-  Result<> take_backup_under_faults() {
+  void inject_faults_around_backup() {
     for (SimulatedProcess* process : cluster_.list_processes()) process->start();
     workload_.start();
     injector_.start();
@@ -90,7 +92,6 @@ class ControlPlaneRestore {
     }
     run_for_up_to(10s);
     injector_.stop();
-    return wait_for_replies();
   }
 
   void request_backup() {
@@ -380,8 +381,9 @@ class ControlPlaneRestore {
 
 }  // namespace
 
-Result<> run_control_plane_restore(SimulatedCluster& cluster, LineageWorkload* lineage) {
-  return ControlPlaneRestore(cluster, lineage).run_steps();
+Result<> run_control_plane_restore(SimulatedCluster& cluster, LineageWorkload* lineage,
+                                   const std::function<void()>& before_loss) {
+  return ControlPlaneRestore(cluster, lineage).run_steps(before_loss);
 }
 
 }  // namespace buddy

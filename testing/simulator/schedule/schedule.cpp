@@ -3,6 +3,7 @@
 #include "checkers/violation.h"
 #include "control/placement/placement.h"
 #include "replication/reconfiguration/damaged_tail.h"
+#include "simulator/schedule/cell_schedule.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/lineage_workload.h"
 #include "simulator/schedule/release_mixer.h"
@@ -46,60 +47,6 @@ proto::ClusterSettings generate_settings(Random& random) {
   return settings;
 }
 
-ClusterOptions generate_options(uint64_t seed) {
-  Random random(~seed);
-  // Above 32 disks, a server keeps links only to its partners.
-  const bool is_large = random.generate_bool(0.03);
-  ClusterOptions options{
-      .server_count = is_large ? 18U : select_value(random, {3U, 4U, 4U, 5U, 6U}),
-      .zone_count = select_value(random, {1U, 2U, 3U, 3U, 3U}),
-      .loop_count = is_large ? 2U : select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
-      .client_count = 2,
-      .seed = seed,
-      // A small store has small segments, and so checkpoints and cleans often.
-      .capacity_bytes = select_value(random, {32 * kMiB, 32 * kMiB, 128 * kMiB, 4 * kTiB}),
-      .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
-      .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
-      .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
-      .settings = generate_settings(random),
-      .gateway_count = select_value(random, {0U, 0U, 2U}),
-      .may_guests_force = random.generate_bool(0.5)};
-  // With three zones, each zone is one host. Otherwise the zones are no guide to the hosts.
-  if (options.server_count > 4 && random.generate_bool(0.5)) options.host_count = 3;
-  return options;
-}
-
-void randomize_environment(SimulatedCluster& cluster) {
-  Random& random = cluster.get_world().get_random();
-  SimulatedNetwork& network = cluster.get_network();
-  network.set_conditions({.maximum_delay = select_value<Duration>(random, {200us, 2ms, 15ms}),
-                          .split_probability = select_value(random, {0.0, 0.05, 0.3})});
-  network.set_max_retransmission_timeout(select_value<Duration>(random, {200ms, 2s, 10s}));
-  const bool has_drift = random.generate_bool(0.5);
-  for (SimulatedHost& host : cluster.get_world().get_hosts()) {
-    host.get_disk().set_conditions(
-        {.maximum_latency = select_value<Duration>(random, {300us, 300us, 10ms})});
-    if (has_drift) host.set_clock_drift(select_value(random, {-40'000, 0, 40'000}));
-  }
-}
-
-Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
-  Random& random = cluster.get_world().get_random();
-  for (int count = select_value(random, {1, 1, 2, 4}); count > 0; --count) {
-    // An odd size leaves a partial last block.
-    const VolumeId volume = cluster.create_volume(
-        select_value(random, {kMiB, cluster.get_options().capacity_bytes / 16 + 1536}));
-    RETURN_IF_ERROR(Result<>(cluster.get_verdict()));
-    if (random.generate_bool(0.7)) RETURN_IF_ERROR(workload.prefill_volume(volume));
-    // Guests cannot force their way in, so they need a free volume.
-    SimulatedClient& client = cluster.get_clients().front();
-    if (!cluster.get_gateways().empty() && client.find_usable_attachment(volume) != nullptr) {
-      client.detach_volume(volume);
-    }
-  }
-  return {};
-}
-
 bool has_damaged_tail(SimulatedCluster& cluster, DiskId disk, VolumeId volume) {
   return std::ranges::any_of(cluster.get_server(disk).list_stores(), [&](const Store* store) {
     const CopyState* copy = store->get_disk_id() == disk ? store->find_copy(volume) : nullptr;
@@ -115,26 +62,6 @@ bool needs_forced_vouch(SimulatedCluster& cluster, const Volume& volume) {
     return disks.find(partner)->is_lost || member.may_share_loss(*disks.find(partner), volume) ||
            (member.is_truncated(volume) && has_damaged_tail(cluster, partner, volume.id));
   });
-}
-
-// An empty disk is refused while a restarted partner of its predecessor may be old, and a truncated
-// copy waits even for a lost, damaged or truncated partner. The operator vouches only on that
-// advice, so that every other wait must end by itself.
-void admit_empty_disks(SimulatedCluster& cluster) {
-  proto::AdminRequest request;
-  request.mutable_get_status();
-  const auto reply = cluster.execute_request(request);
-  if (!reply) return;
-  const bool is_force_needed = std::ranges::any_of(
-      cluster.get_state().volumes,
-      [&](const auto& entry) { return needs_forced_vouch(cluster, entry.second); });
-  for (const proto::Finding& finding : reply->status().findings()) {
-    if (finding.code() == "truncated_copies_wait" && is_force_needed)
-      return vouch_for_intact_disks(cluster);
-    if (finding.code() == "server_refused" &&
-        finding.message().find(kVouchAdvice) != std::string::npos)
-      return vouch_for_intact_disks(cluster);
-  }
 }
 
 // Invariant 6 needs capacity, but the controller admits volumes until no further copy fits. If one
@@ -191,6 +118,77 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
 }
 
 }  // namespace
+
+ClusterOptions generate_options(uint64_t seed) {
+  Random random(~seed);
+  // Above 32 disks, a server keeps links only to its partners.
+  const bool is_large = random.generate_bool(0.03);
+  ClusterOptions options{
+      .server_count = is_large ? 18U : select_value(random, {3U, 4U, 4U, 5U, 6U}),
+      .zone_count = select_value(random, {1U, 2U, 3U, 3U, 3U}),
+      .loop_count = is_large ? 2U : select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
+      .client_count = 2,
+      .seed = seed,
+      // A small store has small segments, and so checkpoints and cleans often.
+      .capacity_bytes = select_value(random, {32 * kMiB, 32 * kMiB, 128 * kMiB, 4 * kTiB}),
+      .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
+      .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
+      .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
+      .settings = generate_settings(random),
+      .gateway_count = select_value(random, {0U, 0U, 2U}),
+      .may_guests_force = random.generate_bool(0.5)};
+  // With three zones, each zone is one host. Otherwise the zones are no guide to the hosts.
+  if (options.server_count > 4 && random.generate_bool(0.5)) options.host_count = 3;
+  return options;
+}
+
+void randomize_environment(SimulatedCluster& cluster) {
+  Random& random = cluster.get_world().get_random();
+  SimulatedNetwork& network = cluster.get_network();
+  network.set_conditions({.maximum_delay = select_value<Duration>(random, {200us, 2ms, 15ms}),
+                          .split_probability = select_value(random, {0.0, 0.05, 0.3})});
+  network.set_max_retransmission_timeout(select_value<Duration>(random, {200ms, 2s, 10s}));
+  const bool has_drift = random.generate_bool(0.5);
+  for (SimulatedHost& host : cluster.get_world().get_hosts()) {
+    host.get_disk().set_conditions(
+        {.maximum_latency = select_value<Duration>(random, {300us, 300us, 10ms})});
+    if (has_drift) host.set_clock_drift(select_value(random, {-40'000, 0, 40'000}));
+  }
+}
+
+Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
+  Random& random = cluster.get_world().get_random();
+  for (int count = select_value(random, {1, 1, 2, 4}); count > 0; --count) {
+    // An odd size leaves a partial last block.
+    const VolumeId volume = cluster.create_volume(
+        select_value(random, {kMiB, cluster.get_options().capacity_bytes / 16 + 1536}));
+    RETURN_IF_ERROR(Result<>(cluster.get_verdict()));
+    if (random.generate_bool(0.7)) RETURN_IF_ERROR(workload.prefill_volume(volume));
+    // Guests cannot force their way in, so they need a free volume.
+    SimulatedClient& client = cluster.get_clients().front();
+    if (!cluster.get_gateways().empty() && client.find_usable_attachment(volume) != nullptr) {
+      client.detach_volume(volume);
+    }
+  }
+  return {};
+}
+
+void admit_empty_disks(SimulatedCluster& cluster) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const auto reply = cluster.execute_request(request);
+  if (!reply) return;
+  const bool is_force_needed = std::ranges::any_of(
+      cluster.get_state().volumes,
+      [&](const auto& entry) { return needs_forced_vouch(cluster, entry.second); });
+  for (const proto::Finding& finding : reply->status().findings()) {
+    if (finding.code() == "truncated_copies_wait" && is_force_needed)
+      return vouch_for_intact_disks(cluster);
+    if (finding.code() == "server_refused" &&
+        finding.message().find(kVouchAdvice) != std::string::npos)
+      return vouch_for_intact_disks(cluster);
+  }
+}
 
 bool finish_pending_requests(SimulatedCluster& cluster) {
   const auto is_idle = [&] { return cluster.get_administrator().is_idle(); };
@@ -267,6 +265,7 @@ Result<> restore_service(SimulatedCluster& cluster) {
 }
 
 ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_options) {
+  if (schedule_options.cell_count > 1) return run_cell_schedule(seed, schedule_options);
   ClusterOptions options = generate_options(seed);
   options.is_verbose = schedule_options.is_verbose;
   SimulatedCluster cluster(std::move(options));

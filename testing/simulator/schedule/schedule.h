@@ -12,6 +12,8 @@ namespace buddy {
 
 class SimulatedCluster;
 class SimulatedServer;
+class Workload;
+struct ClusterOptions;
 
 struct ScheduleResult {
   Result<> verdict;
@@ -30,7 +32,18 @@ struct ScheduleOptions {
   bool holds_faults = false;
   // Ends every schedule with a restore of the control plane, instead of only some.
   bool always_restores = false;
+  uint32_t cell_count = 1;
 };
+
+// The steps that run_schedule shares with run_cell_schedule.
+ClusterOptions generate_options(uint64_t seed);
+// For all hosts of the world.
+void randomize_environment(SimulatedCluster& cluster);
+Result<> create_volumes(SimulatedCluster& cluster, Workload& workload);
+// An empty disk is refused while a restarted partner of its predecessor may be old, and a truncated
+// copy waits even for a lost, damaged or truncated partner. The operator vouches only on that
+// advice, so that every other wait must end by itself.
+void admit_empty_disks(SimulatedCluster& cluster);
 
 // Returns false unless every administrative request is answered within 60 s.
 [[nodiscard]] bool finish_pending_requests(SimulatedCluster& cluster);

@@ -22,6 +22,7 @@ namespace buddy {
 namespace {
 
 constexpr uint32_t kMaxJobCount = 256;
+constexpr uint32_t kMaxSimulatedCellCount = 3;
 // Of real time, for one schedule.
 constexpr unsigned kHangTimeoutSeconds = 120;
 
@@ -55,9 +56,11 @@ struct SharedState {
 void report_failure(const ScheduleRange& range, SharedState& shared, uint64_t seed,
                     std::string_view reason) {
   ++shared.failed_count;
-  fmt::print("seed {} failed: {}\n  reproduce with: buddy simulate --seed {} --verbose{}{}\n", seed,
-             reason, seed, range.options.holds_faults ? " --hold-faults" : "",
-             range.options.always_restores ? " --restore" : "");
+  fmt::print(
+      "seed {} failed: {}\n  reproduce with: buddy simulate --seed {} --verbose{}{}{}\n", seed,
+      reason, seed, range.options.holds_faults ? " --hold-faults" : "",
+      range.options.always_restores ? " --restore" : "",
+      range.options.cell_count > 1 ? fmt::format(" --cells {}", range.options.cell_count) : "");
   std::fflush(stdout);
 }
 
@@ -151,6 +154,10 @@ Result<> run_schedules(const ScheduleRange& range) {
     return make_error(ErrorCode::kInvalidArgument,
                       "count is {} and jobs is {}, expected at least 1 and 1 to {}", range.count,
                       range.job_count, kMaxJobCount);
+  }
+  if (range.options.cell_count == 0 || range.options.cell_count > kMaxSimulatedCellCount) {
+    return make_error(ErrorCode::kInvalidArgument, "cells is {}, expected 1 to {}",
+                      range.options.cell_count, kMaxSimulatedCellCount);
   }
   void* memory =
       mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);

@@ -24,6 +24,15 @@ TEST(ScheduleTest, HeldFaultsPass) {
   }
 }
 
+TEST(ScheduleTest, SchedulesWithCellsPass) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const uint32_t cell_count = 2 + seed % 2;
+    const Result<> verdict = run_schedule(seed, {.cell_count = cell_count}).verdict;
+    EXPECT_TRUE(verdict) << verdict.error().message << "\nreproduce with: buddy simulate --seed "
+                         << seed << " --cells " << cell_count << " --verbose";
+  }
+}
+
 TEST(ScheduleTest, FullClusterGetsCapacityToConverge) {
   SimulatedCluster cluster({.server_count = 4, .capacity_bytes = 32 * kMiB});
   Result<proto::AdminReply> reply;

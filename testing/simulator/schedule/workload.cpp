@@ -3,6 +3,7 @@
 #include <array>
 
 #include "simulator/schedule/lineage_workload.h"
+#include "simulator/schedule/name_workload.h"
 
 namespace buddy {
 namespace {
@@ -29,6 +30,10 @@ Workload::Workload(SimulatedCluster& cluster)
       region_sectors_(random_.select_element(kRegionBlockCounts) * kSectorsPerBlock),
       max_burst_size_(random_.generate_between(1, 4)),
       submit_event_(cluster.get_world(), nullptr, [this] { submit_periodically(); }) {}
+
+bool Workload::owns_volume(const Volume& volume) {
+  return !LineageWorkload::owns_volume(volume) && !NameWorkload::owns_volume(volume);
+}
 
 Result<> Workload::prefill_volume(VolumeId volume) {
   for (uint64_t index = 0; index < kRegionCount; ++index) {
@@ -67,7 +72,7 @@ bool Workload::submit_burst(VolumeId volume) {
 
 // Prefers guests, if there are any.
 void Workload::serve_volume(const Volume& volume) {
-  if (LineageWorkload::owns_volume(volume)) return;
+  if (!owns_volume(volume)) return;
   const bool is_held = submit_burst(volume.id);
   // A restore may bring a deleted volume back, and lists a volume before a view reports its name.
   const Observations& observations = cluster_.get_observations();

@@ -10,6 +10,8 @@ class Workload {
  public:
   explicit Workload(SimulatedCluster& cluster);
 
+  static bool owns_volume(const Volume& volume);
+
   // Writes each region of `volume` once, so that fills have data to copy.
   Result<> prefill_volume(VolumeId volume);
   void start() { submit_periodically(); }

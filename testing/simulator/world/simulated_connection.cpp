@@ -157,7 +157,8 @@ StreamIdentity SimulatedConnection::identify_stream(const End& end) const {
 
 void SimulatedConnection::queue_bytes(End& end, ByteSpan bytes) {
   if (!end.is_open || end.pending_error || bytes.empty()) return;
-  if (network_.send_observer_) network_.send_observer_(identify_stream(end), bytes);
+  if (const auto& observer = network_.send_observers_[end.host.get_cell()])
+    observer(identify_stream(end), bytes);
   end.bytes.insert(end.bytes.end(), bytes.begin(), bytes.end());
   if (!end.send_event.is_started()) end.send_event.start(0s);
 }
@@ -176,9 +177,8 @@ void SimulatedConnection::send_unsent_bytes(End& end) {
     const size_t size_bytes = std::min({end.get_unsent_bytes(), window_bytes, kMaxSegmentBytes});
     if (size_bytes == 0) break;
     end.link_byte_count += size_bytes;
-    if (network_.link_observer_) {
-      network_.link_observer_(identify_stream(end),
-                              ByteSpan(end.bytes).subspan(end.accepted_offset, size_bytes));
+    if (const auto& observer = network_.link_observers_[end.host.get_cell()]) {
+      observer(identify_stream(end), ByteSpan(end.bytes).subspan(end.accepted_offset, size_bytes));
     }
     end.accepted_offset += size_bytes;
     push_segment(end, size_bytes);

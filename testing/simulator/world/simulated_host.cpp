@@ -1,6 +1,7 @@
 #include "simulator/world/simulated_host.h"
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 
 namespace buddy {
@@ -16,6 +17,14 @@ Duration scale_duration(Duration duration, int64_t numerator, int64_t denominato
 }
 
 }  // namespace
+
+CellId SimulatedHost::parse_cell(const std::string& name) {
+  constexpr std::string_view kPrefix = "cell-";
+  uint32_t number = 0;
+  if (name.starts_with(kPrefix))
+    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
+  return CellId{number};
+}
 
 class SimulatedHost::HostTimer final : public Timer {
  public:

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "common/identifiers.h"
 #include "runtime/runtime.h"
 #include "simulator/world/event_queue.h"
 #include "simulator/world/simulated_disk.h"
@@ -21,6 +22,8 @@ class SimulatedHost final : public Runtime {
 
   const std::string& get_name() const { return name_; }
   size_t get_index() const { return index_; }
+  // The name of a host of another cell than the root begins with "cell-N-".
+  CellId get_cell() const { return cell_; }
   SimulatedDisk& get_disk() { return disk_; }
   EventQueue::Group& get_event_group() { return group_; }
 
@@ -68,6 +71,8 @@ class SimulatedHost final : public Runtime {
   Result<> rename_file(const std::string& old_path, const std::string& new_path) override;
 
  private:
+  static CellId parse_cell(const std::string& name);
+
   class HostTimer;
 
   void update_clock_reference();
@@ -75,6 +80,7 @@ class SimulatedHost final : public Runtime {
   EventQueue& queue_;
   SimulatedNetwork& network_;
   std::string name_;
+  const CellId cell_ = parse_cell(name_);
   Result<PeerIdentity> identity_ = PeerIdentity{.description = name_};
   std::map<ProcessId, ProcessState> process_states_;
   std::multimap<ProcessId, std::weak_ptr<Timer>> exit_timers_;

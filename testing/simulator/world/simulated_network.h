@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/identifiers.h"
 #include "runtime/runtime.h"
 #include "simulator/world/event_queue.h"
 
@@ -88,9 +89,13 @@ class SimulatedNetwork {
   // Applies to every link, present and future.
   void set_conditions(const LinkConditions& conditions);
   void set_max_retransmission_timeout(Duration timeout) { max_retransmission_timeout_ = timeout; }
-  // These see bytes when a process sends them, and when they enter the link.
-  void set_send_observer(StreamObserver observer) { send_observer_ = std::move(observer); }
-  void set_link_observer(StreamObserver observer) { link_observer_ = std::move(observer); }
+  // These see bytes when a process of `cell` sends them, and when they enter the link.
+  void set_send_observer(StreamObserver observer, CellId cell = kRootCell) {
+    send_observers_[cell] = std::move(observer);
+  }
+  void set_link_observer(StreamObserver observer, CellId cell = kRootCell) {
+    link_observers_[cell] = std::move(observer);
+  }
   Link& get_link(const SimulatedHost& source, const SimulatedHost& destination);
 
   struct Uplink {
@@ -142,8 +147,8 @@ class SimulatedNetwork {
   NetworkQueue shared_queue_;
   std::deque<Uplink> uplinks_;
   Duration max_retransmission_timeout_ = 400ms;
-  StreamObserver send_observer_;
-  StreamObserver link_observer_;
+  std::map<CellId, StreamObserver> send_observers_;
+  std::map<CellId, StreamObserver> link_observers_;
   std::map<std::string, SimulatedHost*, std::less<>> hosts_;
   std::map<std::pair<size_t, size_t>, Link> links_;
   std::map<ListenerKey, Runtime::AcceptHandler> listeners_;

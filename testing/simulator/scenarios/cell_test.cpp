@@ -1,0 +1,368 @@
+// Clusters of several cells: names, what the root decides, and restores.
+
+#include <gmock/gmock.h>
+
+#include "control/restore/restore_guards.h"
+#include "control/state/snapshot.h"
+#include "simulator/simulated_cells.h"
+
+namespace buddy {
+namespace {
+
+using testing::HasSubstr;
+
+template <typename Value>
+std::string get_error_message(const Result<Value>& result) {
+  return result ? "" : result.error().message;
+}
+
+class CellTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_EQ(get_error_message(cells.get_verdict()), ""); }
+
+  Result<proto::AdminReply> create(uint32_t cell, const std::string& name, uint64_t size = kMiB) {
+    return cells.get_cell(cell).execute_request(make_create_request(name, size));
+  }
+
+  Result<proto::AdminReply> remove(uint32_t cell, const std::string& name) {
+    SimulatedCluster& cluster = cells.get_cell(cell);
+    return cluster
+        .wait_for_result<proto::AdminRequest>([&](auto callback) {
+          reserve_volume(cluster.get_control_client(), make_delete_request(name), callback);
+        })
+        .and_then([&](const auto& request) { return cluster.execute_request(request); });
+  }
+
+  VolumeId create_written_volume(uint32_t cell, const std::string& name) {
+    EXPECT_EQ(get_error_message(create(cell, name)), "");
+    const VolumeId volume = cells.get_cell(cell).get_state().volume_ids.at(name);
+    EXPECT_TRUE(cells.get_cell(cell).write_blocks(volume, 0));
+    cells.get_cell(cell).get_clients().front().detach_volume(volume);
+    cells.run_for(100ms);
+    return volume;
+  }
+
+  bool uses_name(uint32_t cell, const std::string& name) {
+    const ClusterState& state = cells.get_cell(cell).get_state();
+    return state.volume_ids.contains(name) && is_name_confirmed(state, name);
+  }
+
+  // The root's answer to a client: "cell N", "any cell", "route", "unknown" or "no answer".
+  std::string look_up(const std::string& name) {
+    std::string answer = "no answer";
+    proto::RouteRequest request;
+    request.add_names(name);
+    std::unique_ptr<ControllerConnection> connection;
+    const auto handle_frame = [&](Frame& frame) {
+      proto::RouteUpdate update;
+      ASSERT_TRUE(frame.decode_message(update));
+      answer = update.routes().empty() ? "unknown" : "route";
+      for (const proto::NameReferral& referral : update.referrals())
+        answer = referral.has_cell() ? fmt::format("cell {}", referral.cell()) : "any cell";
+    };
+    connection = connect_controllers(
+        client_host, cells.get_root().get_controller_addresses(), Deployment::get_credential(),
+        {.on_session_started =
+             [&] { connection->send_to_leader(FrameType::kRouteRequest, request); },
+         .on_frame = handle_frame});
+    static_cast<void>(cells.run_until([&] { return answer != "no answer"; }, 2s));
+    return answer;
+  }
+
+  std::string list_findings(uint32_t cell) {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    const proto::AdminReply reply = cells.get_cell(cell).execute_request(request).value();
+    std::string codes;
+    for (const proto::Finding& finding : reply.status().findings()) codes += finding.code() + " ";
+    return codes;
+  }
+
+  void stop_controllers(uint32_t cell) {
+    cells.get_cell(cell).record_fault("power_loss", "controllers");
+    for (SimulatedController& controller : cells.get_cell(cell).get_controllers())
+      controller.lose_power();
+  }
+
+  void start_controllers(uint32_t cell) {
+    for (SimulatedController& controller : cells.get_cell(cell).get_controllers())
+      controller.start();
+  }
+
+  // Returns the request that restores it.
+  proto::AdminRequest take_backup(uint32_t cell) {
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    const proto::AdminReply reply = cells.get_cell(cell).execute_request(request).value();
+    *request.mutable_restore_backup() = reply.backup_chunk();
+    return request;
+  }
+
+  void restore(uint32_t cell, const proto::AdminRequest& backup) {
+    cells.get_cell(cell).record_fault("control_plane_loss", "all");
+    cells.get_cell(cell).wipe_control_plane();
+    cells.run_for(1s);
+    ASSERT_EQ(get_error_message(cells.get_cell(cell).execute_request(backup)), "");
+    cells.run_for(10s);
+  }
+
+  void confirm_restore(uint32_t cell) {
+    proto::AdminRequest request;
+    for (const SimulatedServer& server : cells.get_cell(cell).get_servers())
+      request.mutable_confirm_restore()->add_expected_servers(server.get_name());
+    ASSERT_EQ(get_error_message(cells.get_cell(cell).execute_request(request)), "");
+  }
+
+  SimulatedCells cells{
+      {.server_count = 3, .is_verbose = std::getenv("BUDDY_SIMULATOR_VERBOSE") != nullptr}, 3};
+  SimulatedHost& client_host = cells.get_world().add_host("lookup-client");
+};
+
+TEST_F(CellTest, NameBelongsToOneCellUntilItsDeletion) {
+  for (uint32_t cell = 0; cell < 3; ++cell) {
+    EXPECT_EQ(look_up("a"), "unknown");
+    EXPECT_EQ(get_cell(create_written_volume(cell, "a")), CellId{cell});
+    EXPECT_EQ(look_up("a"), cell == 0 ? "route" : fmt::format("cell {}", cell));
+    EXPECT_EQ(get_error_message(create((cell + 1) % 3, "a")),
+              fmt::format("volume 'a' already exists in cell {}", cell));
+    ASSERT_TRUE(remove(cell, "a"));
+  }
+  ASSERT_TRUE(create(2, "a"));
+  EXPECT_EQ(look_up("a@snapshot"), "cell 2");
+  EXPECT_FALSE(cells.get_cell(2).get_state().is_deleted(make_volume_id(CellId{1}, 1)));
+}
+
+TEST_F(CellTest, NameWhoseClientsMayReturnStaysInItsCell) {
+  create_written_volume(1, "a");
+  ASSERT_TRUE(cells.get_cell(1).execute_request(make_delete_request("a")));
+  EXPECT_EQ(look_up("a"), "cell 1");
+  EXPECT_EQ(create(2, "a").error().code, ErrorCode::kAlreadyExists);
+  EXPECT_TRUE(create(1, "a"));
+}
+
+TEST_F(CellTest, FailedCreationFreesItsNamesBeforeItsReply) {
+  EXPECT_EQ(create(1, "a", 64 * kTiB).error().code, ErrorCode::kNoSpace);
+  EXPECT_TRUE(create(2, "a"));
+  EXPECT_THAT(get_error_message(create(1, "superseded-7")), HasSubstr("reserved for restores"));
+}
+
+TEST_F(CellTest, ConcurrentCreationsWithALeaderFailureAtEachInstantLeaveOneVolume) {
+  for (int index = 0; index < 24; ++index) {
+    const std::string name = fmt::format("a-{}", index);
+    int success_count = 0;
+    for (const uint32_t cell : {1, 2}) {
+      cells.get_cell(cell).get_administrator().submit_request(
+          make_create_request(name, kMiB),
+          [&](const auto& reply) { success_count += reply ? 1 : 0; });
+    }
+    cells.run_for(index / 2 * 4ms);
+    SimulatedController& leader = *cells.get_cell(index % 2).find_leader();
+    leader.kill();
+    leader.start();
+    ASSERT_TRUE(cells.run_until([&] {
+      return cells.get_cell(1).get_administrator().is_idle() &&
+             cells.get_cell(2).get_administrator().is_idle();
+    }));
+    EXPECT_EQ(success_count, uses_name(1, name) + uses_name(2, name));
+    ASSERT_EQ(get_error_message(cells.verify_directory()), "");
+    cells.run_for(3s);
+  }
+}
+
+TEST_F(CellTest, GrantSurvivesANewSessionWhileItsVolumeIsNotYetLogged) {
+  SimulatedCluster& cell = cells.get_cell(1);
+  // A new leader delays creations while a disk is absent, but an earlier grant stays valid.
+  cell.get_log().set_conditions({.minimum_latency = 250ms, .maximum_latency = 250ms});
+  cell.get_administrator().submit_request(make_create_request("a", kMiB));
+  ASSERT_TRUE(cells.run_until([&] {
+    return cells.get_root().get_state().directory.names.contains({"a", CellId{1}});
+  }));
+  cells.run_for(20ms);
+  cell.get_network().reset_connections(cell.find_leader()->get_host(),
+                                       &cells.get_root().find_leader()->get_host());
+  ASSERT_TRUE(cells.run_until([&] { return cell.get_administrator().is_idle(); }));
+  EXPECT_EQ(look_up("a"), "cell 1");
+}
+
+TEST_F(CellTest, CellFailsOverAndDeletesWithoutTheRoot) {
+  SimulatedCluster& cell = cells.get_cell(1);
+  const VolumeId volume = create_written_volume(1, "a");
+  ASSERT_TRUE(create(1, "b"));
+  ASSERT_TRUE(cell.write_blocks(volume, 1));
+  stop_controllers(0);
+  cells.run_for(6s);
+
+  cell.crash_server(cell.get_pair(volume).primary);
+  cell.isolate_process(*cell.find_leader());
+  const Duration start_time = cells.get_world().get_time();
+  ASSERT_TRUE(cell.write_blocks(volume, 2));
+  EXPECT_LT(cells.get_world().get_time() - start_time, 2s);
+  EXPECT_TRUE(remove(1, "b"));
+  EXPECT_THAT(get_error_message(create(1, "c")), HasSubstr("cell 0 has not granted the name 'c'"));
+  EXPECT_THAT(list_findings(1), HasSubstr("root_unreachable"));
+
+  start_controllers(0);
+  EXPECT_EQ(get_error_message(cells.verify_directory()), "");
+  EXPECT_TRUE(create(2, "b"));
+}
+
+TEST_F(CellTest, ManyNamesAreListedInPagesAndSurviveASnapshot) {
+  proto::AdminRequest request;
+  for (int index = 0; index < 2100; ++index)
+    request.MergeFrom(make_create_request(fmt::format("a-{}", index), kMiB));
+  // No volume starts, which keeps the checkers cheap.
+  for (SimulatedServer& server : cells.get_cell(1).get_servers()) server.get_host().pause();
+  cells.get_cell(1).set_sample_probabilities(0, 0);
+  cells.get_cell(1).get_administrator().submit_request(request);
+  ASSERT_TRUE(cells.run_until([&] { return uses_name(1, "a-2099"); }));
+  const proto::AdminRequest backup = take_backup(0);
+  EXPECT_EQ(load_snapshot(backup.restore_backup().data())->get_state().directory.names,
+            cells.get_root().get_state().directory.names);
+
+  restore(0, backup);
+  confirm_restore(0);
+  EXPECT_EQ(get_error_message(cells.verify_directory()), "");
+  EXPECT_EQ(look_up("a-999"), "cell 1");
+}
+
+TEST_F(CellTest, RackOfAnotherCellIsRefused) {
+  ServerOptions options = cells.get_cell(1).get_servers().front().get_loop_options().front();
+  options.name = "cell-2-misplaced";
+  options.credential = Deployment::get_credential();
+  options.controller_addresses = cells.get_cell(2).get_controller_addresses();
+  SimulatedServer server(cells.get_world(), options);
+  server.start();
+  cells.run_for(3s);
+  EXPECT_FALSE(cells.get_cell(2).get_state().servers.contains(options.name));
+  EXPECT_THAT(list_findings(2), HasSubstr("server_refused"));
+}
+
+TEST_F(CellTest, RevocationAndSettingsReachEveryCellAndARevocationSurvivesARestoreOfTheRoot) {
+  const proto::AdminRequest backup = take_backup(0);
+  // The root's own servers would return the revocation too.
+  for (SimulatedServer& server : cells.get_root().get_servers()) server.kill();
+  proto::AdminRequest revocation;
+  revocation.mutable_change_keys()->mutable_revoke()->set_name("stolen");
+  ASSERT_TRUE(cells.get_root().execute_request(revocation));
+  ASSERT_TRUE(cells.get_root().execute_request(make_budget_request(3 * kMiB)));
+  EXPECT_THAT(get_error_message(cells.get_cell(1).execute_request(revocation)),
+              HasSubstr("only cell 0 takes this request"));
+  cells.run_for(3s);
+  EXPECT_EQ(cells.get_cell(2).get_state().settings.server_bytes_per_second(), 3 * kMiB);
+  EXPECT_NE(cells.get_cell(2).get_state().keys.find_key("stolen"), nullptr);
+
+  restore(0, backup);
+  EXPECT_NE(cells.get_root().get_state().keys.find_key("stolen"), nullptr);
+}
+
+TEST_F(CellTest, FinalizationNeedsEveryCell) {
+  const auto upgrade = [&](uint32_t cell) {
+    for (SimulatedProcess* process : cells.get_cell(cell).list_processes()) {
+      cells.get_cell(cell).record_fault("upgrade", process->get_name());
+      process->install_release(kTestReleaseVersions);
+    }
+    cells.run_for(15s);
+  };
+  const auto finalize = [&] {
+    return get_error_message(cells.get_root().execute_request(make_finalize_request(true)));
+  };
+  upgrade(1);
+  EXPECT_THAT(finalize(), HasSubstr("not supported by cell 0, cell 2"));
+  upgrade(0);
+  EXPECT_THAT(finalize(), HasSubstr("not supported by cell 2"));
+  upgrade(2);
+  stop_controllers(2);
+  cells.run_for(6s);
+  EXPECT_THAT(finalize(), HasSubstr("cell 2 has not recently reported"));
+  start_controllers(2);
+  cells.run_for(15s);
+  EXPECT_EQ(finalize(), "");
+  cells.run_for(3s);
+  for (SimulatedCluster& cell : cells.get_cells())
+    EXPECT_EQ(cell.get_state().cluster_version, kTestVersion);
+}
+
+TEST_F(CellTest, RestoredCellYieldsANameThatAnotherCellHasTaken) {
+  const VolumeId deleted = create_written_volume(1, "a");
+  const proto::AdminRequest backup = take_backup(1);
+  ASSERT_TRUE(remove(1, "a"));
+  create_written_volume(2, "a");
+  create_written_volume(1, "later");
+  EXPECT_THAT(get_error_message(cells.get_cell(1).execute_request(take_backup(2))),
+              HasSubstr("a restore needs an empty log"));
+
+  restore(1, backup);
+  EXPECT_THAT(get_error_message(create(2, "later")), HasSubstr("already exists in cell 1"));
+  confirm_restore(1);
+  EXPECT_TRUE(uses_name(1, "later"));
+  EXPECT_EQ(cells.get_cell(1).get_volume(deleted).name, fmt::format("superseded-{}", deleted));
+  EXPECT_EQ(look_up("a"), "cell 2");
+  EXPECT_EQ(look_up(fmt::format("superseded-{}", deleted)), "cell 1");
+  EXPECT_EQ(get_cell(create_written_volume(1, "new")), CellId{1});
+}
+
+TEST_F(CellTest, UnconfirmedRestoreKeepsTheNamesOfAbsentServers) {
+  const proto::AdminRequest backup = take_backup(1);
+  create_written_volume(1, "a");
+  for (SimulatedServer& server : cells.get_cell(1).get_servers())
+    cells.get_cell(1).crash_server(server);
+  restore(1, backup);
+  EXPECT_THAT(get_error_message(create(2, "a")), HasSubstr("already exists in cell 1"));
+}
+
+TEST_F(CellTest, CellRefusesTheBackupOfAnother) {
+  const proto::AdminRequest backup = take_backup(2);
+  cells.get_cell(1).wipe_control_plane();
+  EXPECT_THAT(get_error_message(cells.get_cell(1).execute_request(backup)),
+              HasSubstr("the backup is that of cell 2"));
+}
+
+TEST_F(CellTest, RestoredRootGrantsNoNameUntilEveryCellHasListedItsOwnOrIsRemoved) {
+  const proto::AdminRequest backup = take_backup(0);
+  ASSERT_TRUE(create(1, "a"));
+  ASSERT_TRUE(create(2, "b"));
+  stop_controllers(2);
+  restore(0, backup);
+  EXPECT_EQ(look_up("a"), "cell 1");
+  confirm_restore(0);
+  EXPECT_EQ(look_up("b"), "any cell");
+  EXPECT_THAT(get_error_message(create(1, "b")), HasSubstr("until it has all names of cell 2"));
+  EXPECT_THAT(list_findings(0), HasSubstr("cell_silent name_directory_incomplete"));
+
+  proto::AdminRequest removal;
+  removal.mutable_remove_cell()->set_cell(1);
+  EXPECT_THAT(get_error_message(cells.get_root().execute_request(removal)),
+              HasSubstr("stop its controllers"));
+  removal.mutable_remove_cell()->set_cell(2);
+  ASSERT_TRUE(cells.get_root().execute_request(removal));
+  EXPECT_EQ(look_up("b"), "unknown");
+  EXPECT_TRUE(create(1, "c"));
+  start_controllers(2);
+  EXPECT_THAT(get_error_message(create(2, "d")), HasSubstr("cell 2 has been removed"));
+}
+
+TEST_F(CellTest, OperatorDecidesBetweenTwoRestoredCellsAfterTheLossOfAllLogs) {
+  create_written_volume(0, "root");
+  create_written_volume(1, "other");
+  const VolumeId deleted = create_written_volume(1, "a");
+  const std::array backups = {take_backup(0), take_backup(1), take_backup(2)};
+  ASSERT_TRUE(remove(1, "a"));
+  create_written_volume(2, "a");
+  for (const uint32_t cell : {2, 1, 0}) restore(cell, backups[cell]);
+  for (const uint32_t cell : {1, 0, 2}) confirm_restore(cell);
+  cells.run_for(3s);
+  EXPECT_TRUE(uses_name(0, "root") && uses_name(1, "other"));
+  EXPECT_FALSE(uses_name(1, "a") || uses_name(2, "a"));
+  EXPECT_EQ(look_up("a"), "no answer");
+  EXPECT_THAT(list_findings(2), HasSubstr("ambiguous_name"));
+
+  proto::AdminRequest request;
+  request.mutable_confirm_restore()->mutable_names()->add_names("a");
+  ASSERT_TRUE(cells.get_cell(2).execute_request(request));
+  EXPECT_EQ(get_error_message(cells.verify_directory()), "");
+  EXPECT_EQ(look_up("a"), "cell 2");
+  EXPECT_EQ(cells.get_cell(1).get_volume(deleted).name, fmt::format("superseded-{}", deleted));
+}
+
+}  // namespace
+}  // namespace buddy
