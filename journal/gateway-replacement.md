@@ -36,7 +36,10 @@ Only the last one was built. The others were rejected by reasoning, and have no 
 - **No way back after the listeners have moved.** Resuming the old process would need the reverse of every step, for a window of
   milliseconds. So all checks come first, and afterwards the old process stops if the new one does.
 - **The renewal names the attachment, the generation and the native client.** A false vouch can reuse a generation. A repetition
-  by the client that already holds the attachment succeeds, because the first attempt may have timed out and still taken effect.
+  must succeed, because the first attempt may have timed out and still taken effect. I first recognized it by the name and the
+  sender alone. But after `attach --replace` under the same name, one process has the connections of both attachments, and the
+  detached one would have shared the current generation if its renewal came second. The model has no repetition, and the test had no
+  second connection. The attachment now records the generation that was renewed.
   The model sets `was_resumed` if a connection of the generation has broken. The code passes `is_broken` on instead, which equally
   prevents the release.
 - **Listeners are inherited in the event loop,** by address. So the metrics endpoint and the replacement's own socket need no code.

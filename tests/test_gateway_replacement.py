@@ -139,14 +139,13 @@ def test_connection_outlasts_its_process(cluster, disk):
 
 
 @pytest.mark.shared_cluster
-def test_detached_client_is_not_continued(cluster, gateway):
-    with RawClient(gateway.address) as client:
-        assert client.open_export(gateway.attach_volume())
-        successor = gateway.attach_volume("--replace", "vm")
-        gateway.replace()
-        assert client.count_remaining_bytes() == 0
-    with connect_uri(gateway.get_uri(successor)) as handle:
-        handle.pwrite(BLOCK, 0)
+def test_detached_client_is_not_continued_beside_its_namesake(cluster, gateway):
+    with RawClient(gateway.address) as detached:
+        assert detached.open_export(gateway.attach_volume())
+        with connect_uri(gateway.get_uri(gateway.attach_volume("--replace", "vm"))) as current:
+            gateway.replace()
+            assert detached.count_remaining_bytes() == 0
+            current.pwrite(BLOCK, 0)
 
 
 @pytest.mark.shared_cluster

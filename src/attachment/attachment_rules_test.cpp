@@ -119,6 +119,10 @@ TEST_F(RenewalTest, RevivesNoClientThatHasLostItsAttachment) {
   const Outcome current = open_token(token, make_peer(3, "b"));
   EXPECT_FALSE(renew(preempted, ClientId{7}));
   EXPECT_EQ(write(current), kAllowed);
+  // The same new process may have the connections of both.
+  const Outcome renewed = renew(current, ClientId{7});
+  EXPECT_FALSE(renew(preempted, ClientId{7}));
+  EXPECT_EQ(write(renewed), kAllowed);
 }
 
 TEST_F(TokenTest, DetachedTokenStaysDeadAfterADuplicatedAttach) {

@@ -129,7 +129,10 @@ class ChangeRules {
              other.role() != Entry::FENCED;
     });
     // An earlier attempt, whose reply the gateway has not awaited, has taken effect.
-    if (entry != nullptr && entry->client() == to_integer(context_.client)) return entry;
+    if (entry != nullptr && entry->client() == to_integer(context_.client) &&
+        entry->renewed_generation() == request.generation()) {
+      return entry;
+    }
     if (entry == nullptr ||
         ((entry->generation() != request.generation() || entry->client() != request.client()) &&
          !is_bug_seeded("renewal_ignores_generation"))) {
@@ -137,6 +140,7 @@ class ChangeRules {
                         "this client has lost volume '{}' to another client or a command",
                         volume_name_);
     }
+    entry->set_renewed_generation(entry->generation());
     entry->set_generation(table_.version());
     entry->set_client(to_integer(context_.client));
     return entry;
@@ -360,6 +364,7 @@ class ChangeRules {
       entry.set_generation(table_.version());
     }
     entry.set_client(to_integer(context_.client));
+    entry.clear_renewed_generation();
     entry.set_was_resumed(is_resume);
     entry.set_is_used_by_library(peer.is_library());
     entry.set_description(make_printable(peer.description()));
@@ -373,6 +378,7 @@ class ChangeRules {
   void end_client(Entry& entry) {
     if (entry.kind() != Entry::TOKEN) return end_attachment(table_, entry);
     entry.clear_generation();
+    entry.clear_renewed_generation();
     entry.clear_process();
     entry.clear_client();
     entry.clear_was_resumed();
