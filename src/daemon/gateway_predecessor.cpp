@@ -18,19 +18,25 @@ constexpr Duration kJoinTimeout = 20s;
 constexpr Duration kOfferTimeout = 20s;
 constexpr Duration kJoinCheckInterval = 1ms;
 
+// Every cell's leader must accept this process. Otherwise it could take over connections that it
+// cannot serve.
 Result<> check_join(EventLoop& loop, const ClientOptions& client) {
-  const auto controllers =
-      connect_controllers(loop, client.controller_addresses, client.credential,
-                          {.on_session_started = [] {}, .on_frame = [](Frame&) {}});
   const MonotonicTime deadline = loop.get_time() + kJoinTimeout;
   const auto timer = loop.create_timer([&] { loop.stop(); });
-  while (!controllers->has_session()) {
-    if (is_refusal(controllers->get_last_error()) || loop.get_time() > deadline) {
-      return make_error(ErrorCode::kUnavailable, "this process cannot join the cluster: {}",
-                        controllers->get_last_error().message);
+  const CellAddresses cells =
+      client.cells.empty() ? CellAddresses{{kRootCell, client.controller_addresses}} : client.cells;
+  for (const auto& [cell, addresses] : cells) {
+    const auto controllers =
+        connect_controllers(loop, addresses, client.credential,
+                            {.on_session_started = [] {}, .on_frame = [](Frame&) {}});
+    while (!controllers->has_session()) {
+      if (is_refusal(controllers->get_last_error()) || loop.get_time() > deadline) {
+        return make_error(ErrorCode::kUnavailable, "this process cannot join the cluster: {}",
+                          controllers->get_last_error().message);
+      }
+      timer->start(kJoinCheckInterval);
+      loop.run();
     }
-    timer->start(kJoinCheckInterval);
-    loop.run();
   }
   return {};
 }
