@@ -9,9 +9,11 @@ import time
 import pytest
 
 from gateways import Gateway
-from harness import GIB, MIB, wait_until
+from harness import GIB, MIB, NEXT_BUDDY, Cluster, wait_until
 from nbd_tools import get_reconnecting_options, run_tool, start_tool
 from qemu_monitor import QemuMonitor
+from upgrades import count_log_lines, rotate_keys_during_kills, upgrade_during_kills
+from verified_load import start_client_programs
 
 OUTAGE_SECONDS = 20
 ROOT_PARTITION_OFFSET = 64 * MIB
@@ -224,13 +226,26 @@ def virsh(scratch_directory):
         yield ("virsh", "--connect", f"qemu+unix:///session?socket={directory}/libvirt-sock")
 
 
-def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, scratch_directory):
-    console_socket = scratch_directory / "console.sock"
-    domain_path = scratch_directory / "guest.xml"
+@contextlib.contextmanager
+def start_libvirt_guest(cluster, virsh, directory):
+    """Its QEMU does not reconnect in time, so a closed connection pauses the guest."""
+    console_socket = directory / "console.sock"
+    domain_path = directory / "guest.xml"
     domain_path.write_text(LIBVIRT_DOMAIN.format(
-        export_name=guest_cluster.attach_volume("guest"), socket=guest_cluster.socket,
+        export_name=cluster.attach_volume("guest"), socket=cluster.socket,
         console_socket=console_socket))
+    run_tool(*virsh, "create", "--validate", domain_path)
+    console_path = directory / "console.log"
+    try:
+        with console_path.open("w") as console, start_tool(
+                "socat", "-", f"UNIX-CONNECT:{console_socket}",
+                stdin=subprocess.PIPE, stdout=console) as relay:
+            yield Guest(relay, console_path)
+    finally:
+        subprocess.run([*virsh, "destroy", "guest"], capture_output=True)
 
+
+def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, scratch_directory):
     def is_paused():
         return "paused" in run_tool(*virsh, "domstate", "guest")
 
@@ -244,16 +259,25 @@ def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, s
         wait_until(is_paused, "the guest pauses")
         wait_until(try_resume_guest, "the guest keeps running")
 
-    run_tool(*virsh, "create", "--validate", domain_path)
-    console_path = scratch_directory / "console.log"
-    try:
-        with console_path.open("w") as console, start_tool(
-                "socat", "-", f"UNIX-CONNECT:{console_socket}",
-                stdin=subprocess.PIPE, stdout=console) as relay:
-            guest = Guest(relay, console_path)
-            inject_zone_outages(guest_cluster, guest)
-            restart_gateway(guest_cluster, guest, resume_guest)
-            guest.stop_workload()
-    finally:
-        subprocess.run([*virsh, "destroy", "guest"], capture_output=True)
+    with start_libvirt_guest(guest_cluster, virsh, scratch_directory) as guest:
+        inject_zone_outages(guest_cluster, guest)
+        restart_gateway(guest_cluster, guest, resume_guest)
+        guest.stop_workload()
+    check_file_system(guest_cluster, scratch_directory)
+
+
+def test_libvirt_guest_runs_through_an_upgrade(guest_cluster, virsh, scratch_directory):
+    upgraded = Cluster(guest_cluster.directory, executable=NEXT_BUDDY)
+    with start_libvirt_guest(guest_cluster, virsh, scratch_directory) as guest, \
+            start_client_programs(upgraded) as check_programs:
+        def check_clients(step):
+            check_programs(step)
+            guest.wait_for_progress(step)
+            assert count_log_lines(upgraded, "gateway", "export_opened volume=guest") == open_count
+
+        guest.wait_for_progress("boot")
+        open_count = count_log_lines(upgraded, "gateway", "export_opened volume=guest")
+        upgrade_during_kills(guest_cluster, check_clients)
+        rotate_keys_during_kills(upgraded, check_clients)
+        guest.stop_workload()
     check_file_system(guest_cluster, scratch_directory)

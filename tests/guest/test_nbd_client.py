@@ -87,6 +87,11 @@ def test_driver_waits_through_stalls_and_is_reconnected_by_hand(shell, cluster, 
     shell.run(f"{make_write_command('after-failover')} && {VERIFY}")
 
     (gateway,) = cluster.get_processes("gateway")
+    shell.start_command(make_write_command("during-replacement"))
+    cluster.run("cluster", "restart", "--dir", cluster.directory, gateway)
+    assert shell.wait_for_exit_status() == 0
+    shell.run(VERIFY)
+
     shell.run(DISCONNECT)
     cluster.stop(gateway)
     cluster.start(gateway)

@@ -69,6 +69,7 @@ def test_clients_reconnect_on_several_loops_until_the_gateway_stops(create_clust
     with socket.create_server(("127.0.0.1", 0)) as listener:
         metrics_address = f"127.0.0.1:{listener.getsockname()[1]}"
     is_stopping = threading.Event()
+    replacement_lock = threading.Lock()
 
     def repeat_until_stop(function, *arguments):
         try:
@@ -78,6 +79,10 @@ def test_clients_reconnect_on_several_loops_until_the_gateway_stops(create_clust
         except (nbd.Error, OSError, http.client.HTTPException):
             if not is_stopping.is_set():
                 raise
+
+    def fetch_metrics():
+        with replacement_lock:  # The old process closes its HTTP connections when it exits.
+            fetch_text(metrics_address, "/metrics")
 
     def query_exports():
         handle = nbd.NBD()
@@ -103,9 +108,13 @@ def test_clients_reconnect_on_several_loops_until_the_gateway_stops(create_clust
         clients = [Client(gateway.get_uri(gateway.attach_volume(volume_name=name)))
                    for name in names]
         tasks = [[client.run_connection] for client in clients]
-        tasks += [[query_exports]] * 4 + [[fetch_text, metrics_address, "/metrics"]]
+        tasks += [[query_exports]] * 4 + [[fetch_metrics]]
         futures = [executor.submit(repeat_until_stop, *task) for task in tasks]
         wait_for_connections()
+        for _ in range(3):
+            with replacement_lock:
+                gateway.replace()
+            wait_for_connections()
         cluster.kill("server-1")
         wait_for_connections()
         assert count_event_loops(gateway.process.pid) >= 4
