@@ -1,15 +1,16 @@
-"""Runs `buddy simulate-heal` for each bottleneck, and compares it with the best fixed budget.
+"""Runs `buddy simulate-heal` for each bottleneck, and judges the write p99 and the time to heal.
 
-Usage: python3 benchmarks/heal_matrix.py [--jobs N] [--seeds N...] [--match REGEX] [--no-search]
+Usage: python3 benchmarks/heal_matrix.py [--jobs N] [--seeds N...] [--match REGEX]
+docs/results.md defines the goals and the columns.
 """
 
 import argparse
-import hashlib
 import json
 import math
 import os
 import re
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import product
@@ -18,33 +19,36 @@ from typing import Any
 
 BOTTLENECKS = ("zone", "rack", "server", "disk", "processor")
 GROUP_KEYS = ("unaffected_p99_ms", "affected_p99_ms")
+SPARE_ZONE_BYTES_PER_SECOND = 4 * 2**20
 PROFILES: dict[str, list[str]] = {
     "small": [],
     "mixed": ["--mixed", "--rate=800"],
     "boot": ["--boot-storm"],
     # The load per server and the network of the reference run on separate machines.
     "machines": ["--jitter", "--volumes=900", "--rate=3200"],
+    "long": ["--rate=1000"],
+    # The hardware has capacity to spare, so the budget sets the time to heal.
+    "spare": [f"--set=zone_bytes_per_second={SPARE_ZONE_BYTES_PER_SECOND}"],
 }
-COLUMNS = [
-    "case",
-    "seed",
-    *(f"p99 ms, {period}" for period in ("fault-free", "hold-down", "after the heal")),
-    "p99 over its goal",
-    "suspicions",
-    "heal s",
-    "primaries back s",
-    "best fixed budget s",
-]
-# The profiles and the outage in seconds, by use in percent. A boot storm doubles the load, which
+# The profile, the use in percent, and the outage in seconds. A boot storm doubles the load, which
 # would exceed the capacity at 70%.
-LOADS = {30: (("small", "mixed", "boot"), 15), 70: (("small", "mixed"), 8)}
+LOADS = (("small", 30, 15), ("mixed", 30, 15), ("boot", 30, 15), ("small", 70, 8), ("mixed", 70, 8),
+         ("long", 20, 600), ("long", 50, 600))
+COLUMNS = [
+    "case", "seed", "p99 ms: fault-free", "outage continued", "after the heal",
+    "over its goal", "over the fault-free goal", "the same, primaries back",
+    "longest write ms: fault-free", "after the heal", "heal s: 99%", "all", "primaries back s",
+    "suspicions", "misses",
+]
 WINDOW_SECONDS = 10
 MAX_P99_RATIO = 1.2
 MAX_P99_INCREASE_MS = 1
-MAX_HEAL_RATIO = 1.5
-# Bisecting this range of budgets 5 times finds the best one to within 19%.
-BUDGET_RANGE = (2.0**19, 2.0**27)
-BISECTION_COUNT = 5
+# Above this use, two zones cannot keep the fault-free p99 even without re-copy.
+MAX_LIGHT_USE_PERCENT = 25
+MAX_P99_HEAL_SECONDS = 600
+MAX_HEAL_SECONDS = 1800
+HOLD_DOWN_SECONDS = 5
+MAX_BUDGET_TIME_RATIO = 1.25
 
 Report = dict[str, Any]
 
@@ -52,8 +56,8 @@ Report = dict[str, Any]
 @dataclass(frozen=True)
 class Case:
     bottleneck: str
-    use_percent: int
     profile: str
+    use_percent: int
     outage_seconds: int
     seed: int
 
@@ -61,100 +65,98 @@ class Case:
         return f"{self.bottleneck}-{self.use_percent}-{self.profile}"
 
 
-def run_simulation(options: argparse.Namespace, case: Case, arguments: list[str]) -> Report:
-    """Runs with `arguments` are the references, which options.cache may hold."""
-    command = ["simulate-heal", "--json", f"--seed={case.seed}", *PROFILES[case.profile]]
+def list_cases(seeds: list[int]) -> list[Case]:
+    cases = [Case(bottleneck, *load, seed)
+             for seed, load, bottleneck in product(seeds, LOADS, BOTTLENECKS)]
+    cases += [Case("processor", "machines", 50, 40, seed) for seed in seeds]
+    return cases + [Case("zone", "spare", 2, 15, seed) for seed in seeds]
+
+
+def run_simulation(buddy: Path, case: Case, *arguments: str) -> Report:
+    command = [str(buddy), "simulate-heal", "--json", f"--seed={case.seed}"]
     command += [f"--bottleneck={case.bottleneck}", f"--use-percent={case.use_percent}"]
-    command += [f"--outage={case.outage_seconds}", *arguments]
-    path = None
-    if options.cache and arguments:
-        path = options.cache / hashlib.sha256(" ".join(command).encode()).hexdigest()
-        if path.exists():
-            return dict(json.loads(path.read_text()))
-    output = subprocess.check_output([options.buddy, *command], text=True)
-    if path:
-        path.write_text(output)
-    return dict(json.loads(output))
+    command += [f"--outage={case.outage_seconds}", *PROFILES[case.profile], *arguments]
+    return dict(json.loads(subprocess.check_output(command, text=True)))
 
 
-def make_timeout_argument(report: Report) -> str:
-    """Makes another run cover the same time as `report`."""
-    return f"--timeout={len(report['timeline'][GROUP_KEYS[0]]) + WINDOW_SECONDS - 1}"
+def compute_goal_ratio(p99_ms: float, reference_ms: float) -> float:
+    return p99_ms / max(MAX_P99_RATIO * reference_ms, reference_ms + MAX_P99_INCREASE_MS)
 
 
-def compute_p99_goal(fault_free_ms: float) -> float:
-    return max(MAX_P99_RATIO * fault_free_ms, fault_free_ms + MAX_P99_INCREASE_MS)
+def compute_worst_ratio(report: Report, reference: Report, first_window: int = 0) -> float:
+    """The worse group's p99 from `first_window` on, over the goal that `reference` sets."""
+    return max(compute_goal_ratio(max(report["timeline"][key][first_window:]), reference[key])
+               for key in GROUP_KEYS)
 
 
-def find_best_heal(options: argparse.Namespace, case: Case, report: Report,
-                   goals: dict[str, float]) -> str:
-    """Describes the shortest heal with a fixed budget that meets `goals` or equals `report`."""
-    scope = case.bottleneck if case.bottleneck in ("zone", "rack") else "server"
+def get_seconds(report: Report, key: str) -> float:
+    return math.inf if report[key] is None else float(report[key])
 
-    def run_with_budget(budget: float) -> Report:
-        return run_simulation(options, case, [
-            f"--set={scope}_bytes_per_second={budget:.0f}",
-            "--set=is_latency_feedback_enabled=false", make_timeout_argument(report)])
 
-    low, high = BUDGET_RANGE
-    fastest_seconds = run_with_budget(high)["heal_seconds"] or 0
-    if (report["heal_seconds"] or math.inf) <= MAX_HEAL_RATIO * fastest_seconds:
-        return f"at least {fastest_seconds}"
-    best_seconds = math.inf
-    for _ in range(BISECTION_COUNT):
-        budget = math.sqrt(low * high)
-        run = run_with_budget(budget)
-        if any(run[key] > max(goals[key], report[key]) for key in GROUP_KEYS):
-            high = budget
-        else:
-            low = budget
-            best_seconds = min(best_seconds, run["heal_seconds"] or math.inf)
-    return "none" if best_seconds == math.inf else str(best_seconds)
+def is_heal_timely(case: Case, report: Report) -> bool:
+    heal_seconds = get_seconds(report, "heal_seconds")
+    if case.profile == "spare":
+        budget_seconds: float = report["timeline"]["replay_bytes"][-1] / SPARE_ZONE_BYTES_PER_SECOND
+        return heal_seconds <= HOLD_DOWN_SECONDS + MAX_BUDGET_TIME_RATIO * budget_seconds
+    return (get_seconds(report, "p99_heal_seconds") <= MAX_P99_HEAL_SECONDS
+            and heal_seconds <= MAX_HEAL_SECONDS)
 
 
 def format_row(cells: list[str]) -> str:
     return f"| {' | '.join(cells)} |"
 
 
-def measure_case(options: argparse.Namespace, case: Case) -> str:
-    report = run_simulation(options, case, [])
-    fault_free = run_simulation(options, case, ["--fault-free", make_timeout_argument(report)])
-    goals = {key: compute_p99_goal(fault_free[key]) for key in GROUP_KEYS}
-    worse_key = max(GROUP_KEYS, key=lambda key: float(report[key]) / goals[key])
-    cells = [
+def measure_case(buddy: Path, case: Case) -> list[str]:
+    """Returns the cells of COLUMNS."""
+    report = run_simulation(buddy, case, f"--timeout={MAX_HEAL_SECONDS}")
+    # The references cover the same windows.
+    timeout = f"--timeout={len(report['timeline'][GROUP_KEYS[0]]) + WINDOW_SECONDS - 1}"
+    fault_free = run_simulation(buddy, case, "--fault-free", timeout)
+    is_light = case.use_percent <= MAX_LIGHT_USE_PERCENT
+    reference = fault_free if is_light else run_simulation(buddy, case, "--no-heal", timeout)
+    ratio = compute_worst_ratio(report, reference)
+    return_seconds = get_seconds(report, "primary_return_seconds")
+    settled_ratio = math.inf
+    if return_seconds < MAX_HEAL_SECONDS - WINDOW_SECONDS:
+        settled_ratio = compute_worst_ratio(report, fault_free, math.ceil(return_seconds))
+    key = max(GROUP_KEYS, key=lambda key: compute_goal_ratio(report[key], reference[key]))
+    verdicts = {"p99": ratio <= 1, "later p99": settled_ratio <= 1,
+                "time": is_heal_timely(case, report), "suspicions": not report["false_suspicions"]}
+    return [
         case.get_name(),
         str(case.seed),
-        *(f"{p99:.1f}"
-          for p99 in (fault_free[worse_key], report["hold_down_p99_ms"], report[worse_key])),
-        f"{report[worse_key] / goals[worse_key]:.2f}",
+        f"{fault_free[key]:.1f}",
+        "" if is_light else f"{reference[key]:.1f}",
+        f"{report[key]:.1f}",
+        *(f"{value:.2f}"
+          for value in (ratio, compute_worst_ratio(report, fault_free), settled_ratio)),
+        *(f"{run['max_latency_ms']:.0f}" for run in (fault_free, report)),
+        *(f"{get_seconds(report, name):.0f}"
+          for name in ("p99_heal_seconds", "heal_seconds", "primary_return_seconds")),
         str(report["false_suspicions"]),
-        *(str(report[key] or math.inf) for key in ("heal_seconds", "primary_return_seconds")),
-        "" if options.no_search else find_best_heal(options, case, report, goals),
+        ", ".join(name for name, is_met in verdicts.items() if not is_met),
     ]
-    return format_row(cells)
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--buddy", default=Path(__file__).parents[1] / "build/release/buddy")
+    parser.add_argument("--buddy", type=Path,
+                        default=Path(__file__).parents[1] / "build/release/buddy")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--match", default="", help="only the cases whose name matches")
-    parser.add_argument("--no-search", action="store_true", help="skip the fixed budgets")
-    parser.add_argument("--cache", type=Path, help="a directory that keeps the reference runs")
     options = parser.parse_args()
-    cases = [
-        Case(bottleneck, use_percent, profile, outage_seconds, seed)
-        for seed, bottleneck in product(options.seeds, BOTTLENECKS)
-        for use_percent, (profiles, outage_seconds) in LOADS.items() for profile in profiles
-    ]
-    cases += [Case("processor", 50, "machines", 40, seed) for seed in options.seeds]
-    cases = [case for case in cases if re.search(options.match, case.get_name())]
+    cases = [case for case in list_cases(options.seeds)
+             if re.search(options.match, case.get_name())]
     print(format_row(COLUMNS), format_row(["---"] * len(COLUMNS)), sep="\n")
+    miss_count = 0
     with ThreadPoolExecutor(options.jobs) as pool:
-        for row in pool.map(lambda case: measure_case(options, case), cases):
-            print(row, flush=True)
+        for cells in pool.map(lambda case: measure_case(options.buddy, case), cases):
+            print(format_row(cells), flush=True)
+            miss_count += bool(cells[-1])
+    print(f"\n{len(cases) - miss_count} of {len(cases)} cases meet every goal.")
+    return 1 if miss_count else 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

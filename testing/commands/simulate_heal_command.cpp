@@ -27,11 +27,13 @@ Result<BottleneckKind> parse_bottleneck(const std::string& name) {
 
 void print_report(const heal::HealReport& report, bool is_json) {
   nlohmann::ordered_json summary = {{"heal_seconds", nullptr},
+                                    {"p99_heal_seconds", nullptr},
                                     {"primary_return_seconds", nullptr},
-                                    {"hold_down_p99_ms", report.hold_down_p99 / 1.0ms},
+                                    {"outage_p99_ms", report.outage_p99 / 1.0ms},
                                     {"max_latency_ms", report.max_latency / 1.0ms},
                                     {"false_suspicions", report.false_suspicion_count}};
   if (report.heal_time) summary["heal_seconds"] = to_seconds(*report.heal_time);
+  if (report.p99_heal_time) summary["p99_heal_seconds"] = to_seconds(*report.p99_heal_time);
   if (report.primary_return_time) {
     summary["primary_return_seconds"] = to_seconds(*report.primary_return_time);
   }
@@ -60,7 +62,9 @@ class SimulateHealCommand : public Command {
     options.add_flag("--mixed", scenario_.has_mixed_sizes, "Requests of 4 KiB to 512 KiB");
     options.add_flag("--boot-storm", scenario_.has_boot_storm, "Double the requests at the heal");
     options.add_flag("--jitter", scenario_.has_jitter, "The network delays of busy machines");
-    options.add_flag("--fault-free", scenario_.is_fault_free, "The same load without the outage");
+    options.add_flag("--fault-free", is_fault_free_, "The same load without the outage");
+    options.add_flag("--no-heal", is_outage_continued_, "The outage continues, without re-copy");
+    options.add("--lost-servers", scenario_.max_lost_server_count, "Cut off only so many servers");
     options.add("--servers", scenario_.server_count, "Number of servers");
     options.add("--volumes", scenario_.volume_count, "Number of volumes");
     options.add("--rate", scenario_.requests_per_second, "Requests per second");
@@ -74,6 +78,10 @@ class SimulateHealCommand : public Command {
     const auto bottleneck = parse_bottleneck(bottleneck_);
     RETURN_IF_ERROR(bottleneck);
     scenario_.bottleneck = *bottleneck;
+    if (is_fault_free_ && is_outage_continued_)
+      return make_error(ErrorCode::kInvalidArgument, "--fault-free excludes --no-heal");
+    if (is_fault_free_) scenario_.fault = heal::Fault::kNone;
+    if (is_outage_continued_) scenario_.fault = heal::Fault::kContinuedOutage;
     scenario_.utilization = use_percent_ / 100.0;
     RETURN_IF_ERROR(check_range("--use-percent", use_percent_, 1, 100));
     RETURN_IF_ERROR(check_range("--servers", scenario_.server_count, 3, 1000));
@@ -97,6 +105,8 @@ class SimulateHealCommand : public Command {
   heal::HealScenario scenario_;
   std::string bottleneck_ = "zone";
   uint32_t use_percent_ = 30;
+  bool is_fault_free_ = false;
+  bool is_outage_continued_ = false;
   std::vector<std::string> settings_;
 };
 

@@ -2,11 +2,13 @@
 
 #include "bench/bench_worker.h"
 #include "checkers/convergence_checker.h"
+#include "heal/bench_block.h"
 
 namespace buddy::heal {
 namespace {
 
-constexpr uint64_t kVolumeBytes = 64 * kMiB;
+// The busiest volume overwrites less than half of its writes in an outage of ten minutes.
+constexpr uint64_t kVolumeBytes = kGiB;
 constexpr uint32_t kBootVolumeCount = 50;
 constexpr uint64_t kBootVolumeBytes = kMiB;
 constexpr Duration kBootStormDuration = 15s;
@@ -83,21 +85,26 @@ class HealSimulation {
         deployment_({.server_count = scenario.server_count,
                      .client_count = 0,
                      .seed = scenario.seed,
-                     .settings = scenario.settings}) {}
-  ~HealSimulation() { set_log_sink(LogLevel::kError, {}); }
+                     .settings = scenario.settings}) {
+    FileContent::set_block_compressor(compress_bench_block);
+  }
+  ~HealSimulation() {
+    FileContent::set_block_compressor(nullptr);
+    set_log_sink(LogLevel::kError, {});
+  }
 
   Result<HealReport> run() {
     RETURN_IF_ERROR(prepare_loads());
     if (scenario_.has_jitter) deployment_.get_network().set_conditions(kLoadedMachineConditions);
-    const uint64_t primary_count = count_failed_zone_primaries();
+    const uint64_t primary_count = count_lost_server_primaries();
     Bottleneck bottleneck(deployment_, scenario_.bottleneck);
     load_.start(scenario_.seed);
     world_.run_for(kWarmUpDuration);
     bottleneck.calibrate(kCalibrationDuration, scenario_.utilization);
     world_.run_for(kDurationBeforeCut);
-    if (!scenario_.is_fault_free) cut_zone();
+    if (scenario_.fault != Fault::kNone) isolate_lost_servers();
     world_.run_for(scenario_.outage);
-    deployment_.get_network().heal_partitions();
+    if (scenario_.fault == Fault::kHealedOutage) deployment_.get_network().heal_partitions();
     measure_latencies(observe_heal(primary_count));
     for (const Load* load : {&load_, &boot_storm_}) {
       if (load->result.is_correct()) continue;
@@ -122,6 +129,7 @@ class HealSimulation {
       return make_error(ErrorCode::kTimeout, "only {} servers registered", state.disks.size());
     }
     world_.run_for(1s);
+    choose_lost_servers();
     load_.options.duration = get_heal_offset() + scenario_.timeout + 2s;
     load_.options.traffic = {.requests_per_second = scenario_.requests_per_second,
                              .has_mixed_sizes = scenario_.has_mixed_sizes,
@@ -130,9 +138,7 @@ class HealSimulation {
     auto& affected_volumes = load_.options.affected_volumes.emplace();
     for (const auto& [id, volume] : state.volumes) {
       for (const DiskId disk : {volume.primary, volume.buddy}) {
-        if (state.disks.find(disk)->server->zone == kFailedZone) {
-          affected_volumes.insert(volume.name);
-        }
+        if (is_lost(*state.disks.find(disk))) affected_volumes.insert(volume.name);
       }
     }
     if (!scenario_.has_boot_storm) return {};
@@ -143,22 +149,34 @@ class HealSimulation {
     return boot_storm_.prepare_volumes(kBootVolumeCount, kBootVolumeBytes);
   }
 
-  void cut_zone() {
+  void choose_lost_servers() {
+    std::set<std::pair<std::string, std::string>> racks_and_names;
+    for (const auto& [name, server] : deployment_.get_state().servers) {
+      if (server.zone == kFailedZone) racks_and_names.emplace(server.rack, name);
+    }
+    for (const auto& [rack, name] : racks_and_names) {
+      if (lost_servers_.size() < scenario_.max_lost_server_count) lost_servers_.insert(name);
+    }
+  }
+
+  bool is_lost(const Disk& disk) const { return lost_servers_.contains(disk.server->name); }
+
+  void isolate_lost_servers() {
     for (SimulatedServer& server : deployment_.get_servers()) {
-      if (server.get_loop_options().front().zone != kFailedZone) continue;
+      if (!lost_servers_.contains(server.get_loop_options().front().name)) continue;
       deployment_.get_network().isolate_host(server.get_host());
     }
   }
 
-  uint64_t count_failed_zone_primaries() const {
+  uint64_t count_lost_server_primaries() const {
     uint64_t count = 0;
     for (const Disk* disk : deployment_.get_state().disks_by_index) {
-      if (disk->server->zone == kFailedZone) count += disk->primary_count;
+      if (is_lost(*disk)) count += disk->primary_count;
     }
     return count;
   }
 
-  // `primary_count` is the failed zone's before the cut. Returns the observed time.
+  // `primary_count` is that of the lost servers before the cut. Returns the observed time.
   Duration observe_heal(uint64_t primary_count) {
     set_log_sink(LogLevel::kWarning, [this](LogLevel, std::string_view event, std::string_view) {
       if (event == "peer_unreachable") ++report_.false_suspicion_count;
@@ -173,13 +191,12 @@ class HealSimulation {
         report_.degraded_counts.push_back(degraded_count);
         report_.replay_bytes.push_back(deployment_.get_state().replay_bytes);
       }
-      if (degraded_count == 0 && !report_.heal_time && !scenario_.is_fault_free) {
-        report_.heal_time = elapsed;
-      }
+      if (scenario_.fault == Fault::kHealedOutage) record_heal_times(degraded_count, elapsed);
       if (report_.heal_time && !report_.primary_return_time &&
-          10 * count_failed_zone_primaries() >= 9 * primary_count) {
+          10 * count_lost_server_primaries() >= 9 * primary_count) {
         report_.primary_return_time = elapsed;
-        end = std::min<Duration>(end, elapsed + HealReport::kWindowSeconds * 1s);
+        // The last window starts at a whole second after the return.
+        end = std::min<Duration>(end, elapsed + (HealReport::kWindowSeconds + 1) * 1s);
       }
       world_.run_for(kPollInterval);
     }
@@ -188,27 +205,34 @@ class HealSimulation {
     return end;
   }
 
-  // Of the requests in `second_count` seconds, from `first_second` after the heal.
-  LatencyHistogram merge_latencies(size_t group, size_t first_second, size_t second_count) const {
+  void record_heal_times(size_t degraded_count, Duration elapsed) {
+    if (!report_.p99_heal_time && 100 * degraded_count <= load_.options.affected_volumes->size())
+      report_.p99_heal_time = elapsed;
+    if (!report_.heal_time && degraded_count == 0) report_.heal_time = elapsed;
+  }
+
+  // Of the requests in the window that begins `start_time` after the heal.
+  LatencyHistogram merge_latencies(size_t group, Duration start_time) const {
+    const size_t first_index = (get_heal_offset() + start_time) / 1s;
     LatencyHistogram latencies;
-    for (size_t index = first_second; index < first_second + second_count; ++index) {
-      latencies.merge(load_.result.timeline[get_heal_offset() / 1s + index].write_latencies[group]);
+    for (size_t index = first_index; index < first_index + HealReport::kWindowSeconds; ++index) {
+      latencies.merge(load_.result.timeline[index].write_latencies[group]);
     }
     return latencies;
   }
 
   void measure_latencies(Duration observed_time) {
-    LatencyHistogram hold_down_latencies;
+    constexpr Duration kWindow = HealReport::kWindowSeconds * 1s;
+    LatencyHistogram outage_latencies;
     for (size_t group = 0; group < report_.window_p99s.size(); ++group) {
-      hold_down_latencies.merge(
-          merge_latencies(group, 0, std::min(get_hold_down(), observed_time) / 1s));
-      for (size_t first = 0; (first + HealReport::kWindowSeconds) * 1s <= observed_time; ++first) {
-        const LatencyHistogram window = merge_latencies(group, first, HealReport::kWindowSeconds);
+      outage_latencies.merge(merge_latencies(group, -kWindow));
+      for (Duration start_time{}; start_time + kWindow <= observed_time; start_time += 1s) {
+        const LatencyHistogram window = merge_latencies(group, start_time);
         report_.window_p99s[group].push_back(window.get_quantile(0.99));
         report_.max_latency = std::max(report_.max_latency, window.get_quantile(1));
       }
     }
-    report_.hold_down_p99 = hold_down_latencies.get_quantile(0.99);
+    report_.outage_p99 = outage_latencies.get_quantile(0.99);
   }
 
   const HealScenario& scenario_;
@@ -216,6 +240,7 @@ class HealSimulation {
   SimulatedWorld& world_ = deployment_.get_world();
   Load load_{deployment_, "load"};
   Load boot_storm_{deployment_, "boot"};
+  std::set<std::string> lost_servers_;
   HealReport report_;
 };
 

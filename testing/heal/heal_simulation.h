@@ -13,6 +13,9 @@
 
 namespace buddy::heal {
 
+// The last two are the references for the latencies of the first.
+enum class Fault { kHealedOutage, kContinuedOutage, kNone };
+
 struct HealScenario {
   BottleneckKind bottleneck = BottleneckKind::kZoneLink;
   // The foreground's use of the busiest resource of that kind, without a fault.
@@ -23,8 +26,9 @@ struct HealScenario {
   bool has_boot_storm = false;
   // The network has the delay and the jitter of busy virtual machines.
   bool has_jitter = false;
-  // Without the outage, which gives the reference for the latencies.
-  bool is_fault_free = false;
+  Fault fault = Fault::kHealedOutage;
+  // The outage cuts off only this many servers of the zone, rack by rack.
+  uint32_t max_lost_server_count = UINT32_MAX;
   uint32_t server_count = 12;
   uint32_t volume_count = 400;
   double requests_per_second = 4000;
@@ -40,10 +44,13 @@ struct HealReport {
 
   // From the heal until every volume has two complete copies.
   std::optional<Duration> heal_time;
-  // From the heal until, besides, the zone has 90% of its former number of primaries.
+  // The same for 99% of the affected volumes.
+  std::optional<Duration> p99_heal_time;
+  // From the heal until every volume has two complete copies, and the lost servers have 90% of
+  // their former number of primaries.
   std::optional<Duration> primary_return_time;
-  // The p99 of all small writes in the hold-down, which no re-copy can have caused.
-  Duration hold_down_p99{};
+  // The p99 of all small writes in the last window before the heal.
+  Duration outage_p99{};
   // The longest small write after the heal.
   Duration max_latency{};
   // The p99 of the small writes in the window that starts at each second from the heal, for

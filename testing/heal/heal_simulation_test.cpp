@@ -20,7 +20,7 @@ class HealSimulationTest : public testing::Test {
   double measure_p99_over_goal() {
     report = run_simulation(scenario);
     HealScenario fault_free = scenario;
-    fault_free.is_fault_free = true;
+    fault_free.fault = Fault::kNone;
     const HealReport reference = run_simulation(fault_free);
     double ratio = 0;
     for (size_t group = 0; group < report.window_p99s.size(); ++group) {
@@ -85,7 +85,8 @@ TEST_F(HealSimulationTest, MixedSizesKeepTheP99BelowASecondOnBusyProcessors) {
                            .outage = 8s,
                            .timeout = 10s,
                            .seed = 10});
-  check_known_failure(report.hold_down_p99 < 1s, "the failovers saturate some servers' processors");
+  check_known_failure(std::max(report.window_p99s[0][0], report.window_p99s[1][0]) < 1s,
+                      "the failovers saturate some servers' processors");
 }
 
 }  // namespace

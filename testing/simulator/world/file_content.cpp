@@ -10,17 +10,42 @@ namespace {
 constexpr uint64_t kSectorBytes = 512;
 constexpr FileContent::Block kZeroBlock{};
 
-const FileContent::Block& get_bytes(const std::shared_ptr<const FileContent::Block>& block) {
-  return block ? *block : kZeroBlock;
+thread_local FileContent::BlockCompressor block_compressor = nullptr;
+
+class PlainBlock final : public FileContent::StoredBlock {
+ public:
+  explicit PlainBlock(const std::byte* source) { std::memcpy(bytes_.data(), source, kBlockBytes); }
+  void read_bytes(std::byte* destination) const override {
+    std::memcpy(destination, bytes_.data(), kBlockBytes);
+  }
+
+ private:
+  FileContent::Block bytes_;
+};
+
+FileContent::BlockPointer store_block(const std::byte* source) {
+  if (std::memcmp(source, kZeroBlock.data(), kBlockBytes) == 0) return nullptr;
+  FileContent::BlockPointer block = block_compressor ? block_compressor(source) : nullptr;
+  return block ? block : std::make_shared<PlainBlock>(source);
+}
+
+FileContent::Block get_bytes(const FileContent::BlockPointer& block) {
+  FileContent::Block bytes{};
+  if (block) block->read_bytes(bytes.data());
+  return bytes;
 }
 
 }  // namespace
+
+void FileContent::set_block_compressor(BlockCompressor compressor) {
+  block_compressor = compressor;
+}
 
 void FileContent::read(uint64_t offset_bytes, std::span<std::byte> destination) const {
   auto iterator = blocks_.lower_bound(offset_bytes / kBlockBytes);
   for (size_t position = 0; position < destination.size(); position += kBlockBytes) {
     if (iterator != blocks_.end() && iterator->first * kBlockBytes == offset_bytes + position) {
-      std::memcpy(&destination[position], (iterator++)->second->data(), kBlockBytes);
+      (iterator++)->second->read_bytes(&destination[position]);
     } else {
       std::memset(&destination[position], 0, kBlockBytes);
     }
@@ -32,16 +57,11 @@ void FileContent::write(uint64_t offset_bytes, const std::vector<Buffer>& buffer
   uint64_t block_index = offset_bytes / kBlockBytes;
   for (const Buffer& buffer : buffers) {
     for (size_t position = 0; position < buffer.size(); position += kBlockBytes) {
-      std::shared_ptr<Block> block;
-      if (std::memcmp(buffer.data() + position, kZeroBlock.data(), kBlockBytes) != 0) {
-        block = std::make_shared_for_overwrite<Block>();
-        std::memcpy(block->data(), buffer.data() + position, kBlockBytes);
-      }
       if (const auto bad = bad_blocks_.find(block_index);
           bad != bad_blocks_.end() && !bad->second) {
         bad_blocks_.erase(bad);
       }
-      set_block(block_index++, std::move(block), is_durable);
+      set_block(block_index++, store_block(buffer.data() + position), is_durable);
     }
   }
   allocate(offset_bytes, block_index * kBlockBytes - offset_bytes);
@@ -89,12 +109,12 @@ void FileContent::lose_unsynced_changes(Random& random) {
     BlockPointer result = random.select_element(history).block;
     if (random.generate_bool(tear_probability)) {
       history.push_back({0, get_block(block_index)});
-      auto torn = std::make_shared<Block>();
+      Block torn;
       for (size_t position = 0; position < kBlockBytes; position += kSectorBytes) {
-        const Block& source = get_bytes(random.select_element(history).block);
-        std::memcpy(&(*torn)[position], &source[position], kSectorBytes);
+        const Block source = get_bytes(random.select_element(history).block);
+        std::memcpy(&torn[position], &source[position], kSectorBytes);
       }
-      result = std::move(torn);
+      result = std::make_shared<PlainBlock>(torn.data());
     }
     set_block(block_index, std::move(result), /*is_durable=*/true);
   }
@@ -104,7 +124,7 @@ std::vector<uint64_t> FileContent::find_blocks(
     const std::function<bool(ByteSpan)>& predicate) const {
   std::vector<uint64_t> offsets;
   for (const auto& [block_index, block] : blocks_) {
-    if (predicate(*block)) offsets.push_back(block_index * kBlockBytes);
+    if (predicate(get_bytes(block))) offsets.push_back(block_index * kBlockBytes);
   }
   return offsets;
 }
@@ -112,9 +132,9 @@ std::vector<uint64_t> FileContent::find_blocks(
 void FileContent::corrupt_byte(uint64_t offset_bytes) {
   record_read_fault();
   const uint64_t block_index = offset_bytes / kBlockBytes;
-  auto block = std::make_shared<Block>(get_bytes(get_block(block_index)));
-  (*block)[offset_bytes % kBlockBytes] ^= std::byte{0xff};
-  set_block(block_index, std::move(block), /*is_durable=*/true);
+  Block bytes = get_bytes(get_block(block_index));
+  bytes[offset_bytes % kBlockBytes] ^= std::byte{0xff};
+  set_block(block_index, std::make_shared<PlainBlock>(bytes.data()), /*is_durable=*/true);
 }
 
 void FileContent::add_bad_sector(uint64_t offset_bytes, bool is_permanent) {

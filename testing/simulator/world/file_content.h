@@ -17,6 +17,20 @@ class FileContent {
  public:
   using Block = std::array<std::byte, kBlockBytes>;
 
+  class StoredBlock {
+   public:
+    virtual ~StoredBlock() = default;
+    // `destination` points to kBlockBytes bytes.
+    virtual void read_bytes(std::byte* destination) const = 0;
+  };
+  // Null stands for a block of zeros.
+  using BlockPointer = std::shared_ptr<const StoredBlock>;
+  // Returns a smaller, lossless form of the kBlockBytes at `source`, or null if it has none.
+  using BlockCompressor = BlockPointer (*)(const std::byte* source);
+
+  // Applies to the later writes of all files on this thread. Null ends that.
+  static void set_block_compressor(BlockCompressor compressor);
+
   void read(uint64_t offset_bytes, std::span<std::byte> destination) const;
   void write(uint64_t offset_bytes, const std::vector<Buffer>& buffers, bool is_durable);
   void allocate(uint64_t offset_bytes, uint64_t size_bytes);
@@ -49,8 +63,6 @@ class FileContent {
   void record_read_fault() { has_read_faults_ = true; }
 
  private:
-  // Null stands for a block of zeros.
-  using BlockPointer = std::shared_ptr<const Block>;
   struct OverwrittenBlock {
     uint64_t change_number;  // Of the change that replaced it.
     BlockPointer block;
