@@ -8,7 +8,8 @@ leader stopped. Its successor started the full copies at once.
 **Fix.** A much later time in the log now wins. The wait still ends within `outage_wait_seconds`, because the log does not show that a mass outage's wait has ended.
 
 **Failed attempt.** Recording that end would also cover a longer maintenance. It broke `ShutdownOfTheClusterRestartsTheWait`, because a slow shutdown is such an
-outage. So `NewLeaderContinuesTheWaitAfterLongMaintenance` is an expected failure.
+outage. `NewLeaderContinuesTheWaitAfterLongMaintenance` needed no record: a standby applies the change of mode too, so its
+`HeartbeatMonitor` now notes when the maintenance ended.
 
 **Cost.** A period without a leader looks the same, so it no longer counts toward a wait.
 

@@ -16,6 +16,8 @@ struct DiskStatus {
   // When it last became unreachable, at most 8 times, in that order. MonotonicTime::min() stands
   // for a loss that does not count as flapping.
   std::vector<MonotonicTime> loss_times;
+  // When this process last saw the server's maintenance end, which restarts the wait for it.
+  MonotonicTime maintenance_end_time = MonotonicTime::min();
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   bool is_lagging = false;
   MonotonicTime last_lag_time = MonotonicTime::min();

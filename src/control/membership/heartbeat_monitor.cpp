@@ -74,6 +74,9 @@ void HeartbeatMonitor::update_entry(const Disk& disk) {
              .id = disk.id,
              .last_earlier_connection = entry.last_earlier_connection};
   }
+  const bool is_in_maintenance = disk.server->mode == proto::MODE_MAINTENANCE;
+  if (std::exchange(entry.is_in_maintenance, is_in_maintenance) && !is_in_maintenance)
+    entry.status.maintenance_end_time = runtime_.get_time();
   // Another leader may have admitted the new process below a position that was only heard here.
   if (std::exchange(entry.incarnation, disk.incarnation) != disk.incarnation) entry.position = 0;
 }

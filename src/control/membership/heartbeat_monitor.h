@@ -29,6 +29,7 @@ class HeartbeatMonitor {
     MonotonicTime receive_time{};
     bool lacks_leader = false;
     bool has_unanswered_report = false;
+    bool is_in_maintenance = false;
     bool is_overdue = false;
     // Its zone has been silent since its last heartbeat, which makes the next one overdue at once.
     bool is_zone_silent = false;

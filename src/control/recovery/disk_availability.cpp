@@ -161,13 +161,10 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   if (previous.availability == Availability::kStable) {
     entry.absence_time = status.is_reachable ? now : status.change_time;
   }
-  if (!entry.recorded_absence) inherit_absence(disk.id, entry, now);
   // The ordinary wait starts when maintenance ends, or the hold-down would already be past it.
-  const bool is_in_maintenance = disk.server->mode == proto::MODE_MAINTENANCE;
-  if (std::exchange(entry.is_in_maintenance, is_in_maintenance) && !is_in_maintenance &&
-      previous.availability != Availability::kExpired) {
-    entry.absence_time = now;
-  }
+  if (previous.availability != Availability::kExpired)
+    entry.absence_time = std::max(entry.absence_time, status.maintenance_end_time);
+  if (!entry.recorded_absence) inherit_absence(disk.id, entry, now);
 
   DiskAvailability& result = entry.availability;
   result.is_readable = status.is_reachable && context_.has_session(disk) && !is_failed;
@@ -203,7 +200,7 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
 }
 
 // A controller that has restarted does not know when the disk was last heard. A former standby does
-// not know that the end of a mass outage or of maintenance has restarted the wait.
+// not know that the end of a mass outage has restarted the wait.
 void AvailabilityTracker::inherit_absence(DiskId disk, Entry& entry, MonotonicTime now) const {
   const ClusterState& state = context_.get_state();
   const auto record = state.absence_seconds.find(disk);

@@ -77,10 +77,6 @@ class AvailabilityTracker {
     std::optional<MonotonicTime> bad_condition_time;
     // The first update that found the disk lost.
     std::optional<MonotonicTime> loss_time;
-    bool is_in_maintenance = false;
-    // Unreachable at some time since it was last stable, unlike a disk that only changed leaders.
-    bool was_absent = false;
-    Deadline replay_deadline;
   };
 
   const Entry& get_entry(DiskId disk) const;

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
-#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -80,8 +79,7 @@ TEST_F(AbsenceWaitTest, NewLeaderContinuesTheWaitAfterMaintenance) {
 
 TEST_F(AbsenceWaitTest, NewLeaderContinuesTheWaitAfterLongMaintenance) {
   replace_leader_after_maintenance(2min);
-  check_known_failure(!wait_for_full_copy(45s),
-                      "a new leader ends the wait at outage_wait_seconds");
+  EXPECT_FALSE(wait_for_full_copy(45s));
   EXPECT_TRUE(wait_for_full_copy(15s));
 }
 
