@@ -157,7 +157,7 @@ LinkContext DiskService::make_link_context() {
           .on_frame =
               [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
                 if (frame.type == FrameType::kAppend)
-                  statistics_.record_foreground(runtime_.get_time());
+                  statistics_.record_append(frame, runtime_.get_time());
                 if (frame.type != FrameType::kRevocations)
                   return replicas_.handle_peer_frame(link, frame);
                 proto::KeyRecords records;
@@ -182,6 +182,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
     heartbeat.set_condition(condition_);
+    heartbeat.set_load(statistics_.get_loads().get_disk_load(runtime_.get_time()));
     heartbeat.set_lacks_spare_space(get_space_shortage() != SpaceShortage::kNone);
     heartbeat.set_unreserved_bytes(spare_space_.get_unreserved_bytes());
     heartbeat.set_claimed_bytes(spare_space_.get_claimed_bytes());
@@ -202,6 +203,10 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   const auto complete_batch = [this](proto::ServerMessage& batch) {
     damage_.add_report(batch);
     if (!batch.partner_requests().empty()) links_.report_link_health(batch);
+    for (proto::PartnerRequest& request : *batch.mutable_partner_requests()) {
+      request.set_write_load(
+          statistics_.get_loads().get_write_load(VolumeId{request.volume()}, runtime_.get_time()));
+    }
   };
   return {.on_session_started = on_session_started,
           .on_message = [this](const auto& message) { handle_controller_message(message); },
@@ -281,7 +286,7 @@ void DiskService::run_periodic_work() {
   if (!is_second_tick) return;
 
   revocations_.return_lost_revocations();
-  const LatencyHistogram& latencies = statistics_.finish_interval();
+  const LatencyHistogram& latencies = statistics_.finish_interval(runtime_.get_time());
   using enum ForegroundBaseline::Phase;
   if (fill_receiver_.update_sources() || fill_sender_.has_flows()) {
     baseline_.record_latencies(latencies, kFilling);

@@ -95,7 +95,7 @@ class DiskService final : private ReplicaHost {
 
   AddressBook addresses_;
   DiskMonitor disk_monitor_;
-  TrafficStatistics statistics_;
+  TrafficStatistics statistics_{runtime_.get_time()};
   ForegroundBaseline baseline_;
   VolumeSweep poll_sweep_;
   std::unique_ptr<Timer> tick_timer_;

@@ -85,7 +85,7 @@ class FillReceiverTest : public storage::StoreTestBase {
   testing::NiceMock<MockHost> replica_host_;
   DiskScheduler scheduler_{host};
   ReplicaTable replicas_{replica_host_};
-  TrafficStatistics statistics_;
+  TrafficStatistics statistics_{MonotonicTime{}};
   std::optional<FillReceiver> receiver_;
   KeyAdmission admission_;
   Acceptor acceptor_{

@@ -33,7 +33,7 @@ class FillSenderTest : public storage::StoreTestBase {
   testing::NiceMock<MockHost> replica_host;
   std::optional<BlockRepairer> repairer;
   AddressBook addresses;
-  TrafficStatistics statistics;
+  TrafficStatistics statistics{MonotonicTime{}};
   ForegroundBaseline baseline;
   FillSender sender{{configure_host(), {}, addresses, statistics, baseline}};
 };

@@ -1,6 +1,7 @@
 #include "server/traffic_statistics.h"
 
 #include "common/version.h"
+#include "rpc/peer_messages.h"
 
 namespace buddy {
 namespace {
@@ -14,21 +15,29 @@ constexpr Duration kMinVolumeWindow = 2500ms;
 
 void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus status,
                                      MonotonicTime now) {
-  if (status == ReplyStatus::kOk) record_foreground(now);
+  if (status == ReplyStatus::kOk) idle_time_ = now + kIdleTimeout;
   const ClientRequest& header = request.header;
   if (status != ReplyStatus::kOk) {
     ++total_.refusal_count;
   } else if (header.operation == Operation::kRead) {
     record_volume_request(header, now - request.arrival_time);
+    loads_.record_read(header.length_bytes);
     ++total_.read_count;
     total_.read_bytes += header.length_bytes;
   } else if (header.operation == Operation::kWrite) {
     record_volume_request(header, now - request.arrival_time);
+    loads_.record_write(header.volume, header.length_bytes);
     ++total_.write_count;
     total_.written_bytes += header.length_bytes;
     if (header.length_bytes <= kSmallWriteBytes)
       current_latency_.record(now - request.arrival_time);
   }
+}
+
+void TrafficStatistics::record_append(const Frame& frame, MonotonicTime now) {
+  idle_time_ = now + kIdleTimeout;
+  Append append;
+  if (frame.decode_header(append)) loads_.record_write(append.volume, frame.payload.size());
 }
 
 void TrafficStatistics::record_volume_request(const ClientRequest& header, Duration latency) {
@@ -61,7 +70,8 @@ void TrafficStatistics::record_fill(uint64_t data_bytes, bool is_full_copy) {
   (is_full_copy ? total_.full_copy_bytes : total_.replay_bytes) += data_bytes;
 }
 
-const LatencyHistogram& TrafficStatistics::finish_interval() {
+const LatencyHistogram& TrafficStatistics::finish_interval(MonotonicTime now) {
+  loads_.apply_decay(now);
   return finished_latency_ = std::exchange(current_latency_, {});
 }
 

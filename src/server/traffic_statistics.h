@@ -5,20 +5,23 @@
 #include "common/latency_histogram.h"
 #include "common/metrics.h"
 #include "replication/replica_host.h"
+#include "server/load_averages.h"
 
 namespace buddy {
 
 // Counts a server's foreground and fill traffic, for the control leader and for Prometheus.
 class TrafficStatistics {
  public:
+  explicit TrafficStatistics(MonotonicTime start_time) : loads_(start_time) {}
+
   void record_reply(const PendingRequest& request, ReplyStatus status, MonotonicTime now);
   void record_fill(uint64_t data_bytes, bool is_full_copy);
-  // A client's request, or a primary's append.
-  void record_foreground(MonotonicTime now) { idle_time_ = now + kIdleTimeout; }
+  void record_append(const Frame& frame, MonotonicTime now);
   bool is_idle(MonotonicTime now) const { return now >= idle_time_; }
 
   // Returns the latencies of the small writes since the previous call.
-  const LatencyHistogram& finish_interval();
+  const LatencyHistogram& finish_interval(MonotonicTime now);
+  const LoadAverages& get_loads() const { return loads_; }
   // Moves the increments since the previous call into `report`.
   void write_report(proto::Statistics& report, uint64_t repaired_block_count, MonotonicTime now);
   void collect_metrics(MetricList& metrics) const;
@@ -45,6 +48,7 @@ class TrafficStatistics {
   // Both are unset before the first report.
   std::optional<MonotonicTime> report_time_;
   std::optional<MonotonicTime> window_start_time_;
+  LoadAverages loads_;
   Counters total_;
   Counters reported_;
   LatencyHistogram current_latency_;

@@ -1,14 +1,6 @@
 #include "control/failover/grant_table.h"
 
-#include "health/stall_bound.h"
-
 namespace buddy {
-namespace {
-
-// The failovers of one outage are at most this far apart.
-constexpr Duration kMaxFailoverInterval = kStallBound;
-
-}  // namespace
 
 GrantTable::GrantTable(Runtime& runtime, const ClusterState& state)
     : runtime_(runtime), state_(state) {
@@ -22,21 +14,6 @@ void GrantTable::put_grant(VolumeId volume, const IssuedGrant& grant) {
   entry.interruption_time = MonotonicTime::min();
   entry.lacks_candidate = false;
   last_epoch_ = grant.epoch;
-  const Volume* record = state_.volumes.find(volume);
-  if (record != nullptr && record->find_copy(grant.candidate->id) == nullptr)
-    record_empty_buddy(grant.candidate->id);
-}
-
-void GrantTable::record_empty_buddy(DiskId disk) {
-  const MonotonicTime now = runtime_.get_time();
-  if (now >= empty_buddy_series_end_) empty_buddy_counts_.clear();
-  empty_buddy_series_end_ = now + kMaxFailoverInterval;
-  ++empty_buddy_counts_[disk];
-}
-
-uint32_t GrantTable::get_empty_buddy_count(DiskId disk) const {
-  const auto entry = empty_buddy_counts_.find(disk);
-  return entry == empty_buddy_counts_.end() ? 0 : entry->second;
 }
 
 void GrantTable::record_commit(VolumeId volume, uint64_t log_index) {

@@ -66,9 +66,6 @@ class GrantTable {
   void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }
   bool lacks_candidate(VolumeId volume) const;
 
-  // The grants that made `disk` an empty buddy, in the latest series of such grants.
-  uint32_t get_empty_buddy_count(DiskId disk) const;
-
   void erase_volume(VolumeId volume) { entries_.erase(volume); }
   void prefetch_volume(VolumeId volume) const { prefetch_object(find_entry(volume)); }
 
@@ -82,7 +79,6 @@ class GrantTable {
 
   const Entry* find_entry(VolumeId volume) const;
   bool is_revoked(Epoch epoch, const Disk& disk) const;
-  void record_empty_buddy(DiskId disk);
 
   Runtime& runtime_;
   const ClusterState& state_;
@@ -90,8 +86,6 @@ class GrantTable {
   Epoch last_epoch_{};
   // By Disk::index: the grants through this epoch are revoked.
   std::vector<Epoch> revoked_epochs_;
-  boost::unordered_flat_map<DiskId, uint32_t> empty_buddy_counts_;
-  MonotonicTime empty_buddy_series_end_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

@@ -337,6 +337,8 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
                           .is_optional = change.is_optional,
                           .is_idle = request.is_idle()};
   context_.grants.put_grant(volume.id, grant);
+  if (volume.find_copy(candidate.id) == nullptr)
+    placement_.record_empty_buddy(candidate, request.write_load());
   if (change.cause == Cause::kDirective) {
     FailoverHistory& history = context_.grants.get_history(volume.id);
     history.is_returning = candidate.id == history.displaced_disk;

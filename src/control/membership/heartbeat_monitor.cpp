@@ -19,6 +19,9 @@ constexpr Duration kCheckInterval = 25ms;
 // the whole zone lengthen it, as when its servers share a host.
 constexpr Duration kZoneTimeout = ChannelMonitor::kLimits.min_timeout;
 constexpr size_t kMinLateServerCount = 3;
+// Shorter than any detection of a silent server, so a lost zone has not been heard for this long.
+constexpr Duration kZoneEvidenceTime = 100ms;
+static_assert(kZoneEvidenceTime < kZoneTimeout);
 
 // After a partition: a pending connect's timeout, and the longest delay before the next.
 constexpr Duration kMaxReconnectTime = 4s;
@@ -97,10 +100,11 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
     Zone& zone = zones_[disk->server->zone_index];
     zone.estimator.record_delay(zone.is_late ? std::min(delay, now - zone.progress_time) : 0s, now);
   }
-  entry.receive_time = now;
+  entry.receive_time = zones_[disk->server->zone_index].receive_time = now;
   entry.is_overdue = entry.is_zone_silent = false;
   entry.status.heartbeat_sent_time = heartbeat.sent_time();
   entry.position = std::max(entry.position, heartbeat.durable_position());
+  entry.status.load = heartbeat.load();
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.lacks_spare_space = heartbeat.lacks_spare_space();
   entry.status.unreserved_bytes = heartbeat.unreserved_bytes();
@@ -184,6 +188,16 @@ Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const 
   return std::max(get_overdue_time(entry) - get_observed_time(), 0ns);
 }
 
+bool HeartbeatMonitor::has_zone_outlived(const Disk& disk) const {
+  const Entry& entry = entries_[disk.index];
+  const Zone& zone = zones_[disk.server->zone_index];
+  if (!zone.is_mostly_timely || get_remaining_heartbeat_time(disk) > 0s) return false;
+  if (!entry.status.is_reachable)
+    return zone.receive_time > entry.status.change_time + kZoneEvidenceTime;
+  return zone.receive_time >
+         std::min(entry.receive_time + kHeartbeatInterval, runtime_.get_time() - kZoneEvidenceTime);
+}
+
 // A pause of this process that check_timeouts has not yet discounted is no silence.
 MonotonicTime HeartbeatMonitor::get_observed_time() const {
   return std::min(runtime_.get_time(), check_time_ + kCheckInterval);
@@ -227,13 +241,15 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
   struct Counts {
     size_t timely_count = 0;
     size_t late_count = 0;
+    size_t server_count = 0;
   };
   std::vector<Counts> zone_counts(zones_.size());
   Counts total;
   for (const Disk* disk : state_.disks_by_index) {
     const Entry& entry = entries_[disk->index];
-    if (!entry.status.is_reachable) continue;
     const size_t zone_index = disk->server->zone_index;
+    if (disk->loop_index == 0 && !disk->is_lost) ++zone_counts[zone_index].server_count;
+    if (!entry.status.is_reachable) continue;
     zones_[zone_index].progress_time =
         std::max(zones_[zone_index].progress_time, entry.receive_time);
     if (disk->loop_index != 0) continue;
@@ -244,6 +260,7 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
   for (size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     Zone& zone = zones_[zone_index];
     const Counts& counts = zone_counts[zone_index];
+    zone.is_mostly_timely = 4 * counts.timely_count >= 3 * counts.server_count;
     // The fault may then be in this controller's own network.
     if (total.late_count - counts.late_count >= total.timely_count - counts.timely_count)
       zone.progress_time = now;

@@ -19,7 +19,7 @@ constexpr uint64_t kNoiseCopyCount = 3;
 
 // Penalties. Each outweighs the sum of those before it.
 constexpr int kLacksSpaceForFullCopy = 1;
-constexpr int kInZoneOfAbsentMember = 2;
+constexpr int kIsOutsidePreferredZone = 2;
 constexpr int kInSameZone = 4;
 constexpr int kInSameRack = 8;
 constexpr int kIsNotActive = 16;
@@ -286,10 +286,18 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
                                           const std::vector<const Disk*>* candidates) {
   const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
   const uint32_t floor_percent = context_.state.settings.space_floor_percent();
-  // Each buddy adds its volume's writes to a server's link. A random choice would saturate some
-  // links in an outage whose load the remaining servers can carry.
+  buddy_loads_.update_ranks();
   const auto get_load = [&](DiskId disk) {
-    return context_.grants.get_empty_buddy_count(disk) + hash_copy(volume.id, disk);
+    return buddy_loads_.get_rank(disk) + hash_copy(volume.id, disk);
+  };
+  // A buddy in the absent member's zone changes the load of no zone link, and its replay uses none.
+  // Without evidence that the zone has survived, the buddy would risk a second failover there.
+  const bool should_keep_zone = absent.server->zone_index != proposer.server->zone_index &&
+                                context_.monitor.has_zone_outlived(absent);
+  const auto is_in_preferred_zone = [&](const ServerRecord& server) {
+    const bool is_in_absent_zone = server.zone_index == absent.server->zone_index;
+    return should_keep_zone ? is_in_absent_zone && server.rack_index != absent.server->rack_index
+                            : !is_in_absent_zone;
   };
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     const ServerRecord& server = *disk.server;
@@ -304,7 +312,7 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (&server == absent.server && !absent.is_lost) || has_failing_loop(server, is_allowed);
     const int penalty =
         get_separation_penalty(server, *proposer.server) +
-        (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
+        (is_in_preferred_zone(server) ? 0 : kIsOutsidePreferredZone) +
         (is_failing && !is_bug_seeded("loops_of_failing_server_are_candidates") ? kOnFailingServer
                                                                                 : 0) +
         (context_.monitor.get_status(disk).lacks_spare_space ? kLacksSpareSpace : 0) +
@@ -325,7 +333,7 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     consider_disk(context_.get_disk(id), get_score, best);
   }
   if (best.disk != nullptr && best.score.first == 0) return best.disk;
-  return choose_partner(proposer, get_score, kInZoneOfAbsentMember + kLacksSpaceForFullCopy);
+  return choose_partner(proposer, get_score, kIsOutsidePreferredZone + kLacksSpaceForFullCopy);
 }
 
 }  // namespace buddy

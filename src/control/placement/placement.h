@@ -13,6 +13,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "control/leader_context.h"
+#include "control/placement/buddy_loads.h"
 #include "control/placement/partner_graph.h"
 
 namespace buddy {
@@ -44,7 +45,7 @@ class Placement {
   // See CopySizes::estimate_missing_bytes.
   using MissingBytesEstimator = std::function<uint64_t(const Volume&, DiskId)>;
 
-  explicit Placement(LeaderContext& context) : context_(context) {}
+  explicit Placement(LeaderContext& context) : context_(context), buddy_loads_(context) {}
 
   // Call it before the first query for a volume that lacks its second copy.
   void set_missing_bytes_estimator(MissingBytesEstimator estimator) {
@@ -79,6 +80,10 @@ class Placement {
   const Disk* choose_empty_buddy(const Volume& volume, const Disk& proposer,
                                  const DiskFilter& is_allowed, bool ignores_floor = false,
                                  const std::vector<const Disk*>* candidates = nullptr);
+  // See BuddyLoads::add_buddy.
+  void record_empty_buddy(const Disk& disk, uint64_t write_load) {
+    buddy_loads_.add_buddy(disk.id, write_load);
+  }
 
  private:
   // Lower is better. The first element is a penalty, and the second a load.
@@ -117,6 +122,7 @@ class Placement {
   LeaderContext& context_;
   MissingBytesEstimator estimate_missing_bytes_;
   PartnerGraph partners_;
+  BuddyLoads buddy_loads_;
   std::vector<PendingLoad> pending_loads_;  // By Disk::index.
   // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.
   boost::unordered_flat_map<std::pair<DiskId, DiskId>, uint64_t> shared_bytes_;

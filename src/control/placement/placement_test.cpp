@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
+#include "health/health.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -71,6 +72,77 @@ TEST(PlacementTest, AsksTheBuddyInTheClientsZoneToBecomePrimary) {
                                                  cluster.buddy.description.zone()));
   cluster.world.run_for(5s);
   EXPECT_FALSE(cluster.buddy.received.directives().empty());
+}
+
+// Zone 0 holds the survivors, and zone 1 their lost partners.
+class EmptyBuddyTest : public testing::Test, public FakeCluster {
+ protected:
+  EmptyBuddyTest() : FakeCluster(/*server_count=*/24) {
+    EXPECT_EQ(create_volumes("v", 480).error_message(), "");
+  }
+
+  // Cuts off that many servers of zone 1, and returns the number of empty buddies of each server.
+  // The first volume has `first_write_load`, and the others kCopyLoad.
+  std::map<const FakeServer*, int> fail_over(size_t lost_count,
+                                             uint64_t first_write_load = kCopyLoad) {
+    world.run_for(1s);
+    std::set<DiskId> lost_disks;
+    for (FakeServer& server : servers) {
+      if (server.description.zone() != "zone-1" || lost_disks.size() == lost_count) continue;
+      world.get_network().isolate_host(server.host);
+      lost_disks.insert(server.get_disk());
+    }
+    world.run_for(1s);
+    std::map<const FakeServer*, int> counts;
+    for (const auto& [id, volume] : get_state().volumes) {
+      const DiskId lost = lost_disks.contains(volume.primary) ? volume.primary : volume.buddy;
+      FakeServer& survivor = get_server(volume.get_other_member(lost));
+      if (!lost_disks.contains(lost) || survivor.description.zone() != "zone-0") continue;
+      send(survivor,
+           "partner_requests <volume: {} attempt: {} known_epoch: {} partner_health: {} "
+           "age_milliseconds: 1000 write_load: {}>",
+           id, 1000 + to_integer(id), volume.epoch, to_integer(Health::kUnreachable),
+           counts.empty() ? first_write_load : kCopyLoad);
+      ++counts[&get_server(DiskId{survivor.received.grants().at(0).candidate()})];
+    }
+    return counts;
+  }
+
+  // Every server has 40 copies.
+  static constexpr uint64_t kCopyLoad = kMiB;
+  static constexpr uint64_t kServerLoad = 40 * kCopyLoad;
+};
+
+TEST_F(EmptyBuddyTest, AlikeLoadsGiveAnEvenCount) {
+  for (size_t index = 0; index < servers.size(); ++index)
+    servers[index].heartbeat.set_load(kServerLoad * (85 + index * 7 % 30) / 100);
+  const auto counts = fail_over(/*lost_count=*/8);
+  ASSERT_EQ(counts.size(), 8U);
+  const auto [min_count, max_count] = std::ranges::minmax(counts | std::views::values);
+  EXPECT_LE(max_count - min_count, 1);
+}
+
+TEST_F(EmptyBuddyTest, NewLeaderAvoidsABusyServerAndTheBuddyOfABusyVolume) {
+  for (FakeServer& server : servers) server.heartbeat.set_load(kServerLoad);
+  const FakeServer& busy_server = servers[2];
+  servers[2].heartbeat.set_load(3 * kServerLoad);
+  replace_leader();
+  const auto counts = fail_over(/*lost_count=*/8, /*first_write_load=*/2 * kServerLoad);
+  EXPECT_EQ(counts.size(), 7U);
+  EXPECT_FALSE(counts.contains(&busy_server));
+  EXPECT_EQ(std::ranges::count(counts | std::views::values, 1), 1);
+}
+
+TEST_F(EmptyBuddyTest, StaysInTheZoneOfALostServer) {
+  const auto counts = fail_over(/*lost_count=*/1);
+  ASSERT_FALSE(counts.empty());
+  for (const auto& [server, count] : counts) EXPECT_EQ(server->description.zone(), "zone-1");
+}
+
+TEST_F(EmptyBuddyTest, LeavesAZoneThatHasLostHalfOfItsServers) {
+  const auto counts = fail_over(/*lost_count=*/4);
+  ASSERT_FALSE(counts.empty());
+  for (const auto& [server, count] : counts) EXPECT_EQ(server->description.zone(), "zone-2");
 }
 
 TEST(PlacementTest, WorksWithTwoServersInOneZone) {

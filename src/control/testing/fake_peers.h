@@ -25,6 +25,7 @@ class FakeServer {
         timer_(host.create_timer([this] { send_heartbeat(); })) {
     description.set_name(host.get_name());
     description.set_zone(zone);
+    description.set_rack(host.get_name());
     description.set_address(host.get_name() + ":1");
     description.set_fill_address(host.get_name() + ":2");
     description.set_capacity_bytes(100 * kTiB);
