@@ -144,7 +144,7 @@ TEST(ControllerTest, PartitionOfAStandbyDoesNotDoubleALaterHoldDown) {
   cluster.world.run_for(1s);
   cluster.replace_buddy(10);
   cluster.buddy.start();
-  cluster.world.run_for(4500ms);
+  cluster.world.run_for(900ms);
   EXPECT_TRUE(cluster.primary.received.directives().empty());
   cluster.world.run_for(1500ms);
   EXPECT_FALSE(cluster.primary.received.directives().empty());

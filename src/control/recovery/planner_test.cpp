@@ -193,6 +193,16 @@ TEST_F(PlannerTest, RebuildStaysInThePrimarysZoneIfNoPairFormsElsewhere) {
   expect_fill(kA, kD, {0, 900}, FillPriority::kUnderReplicated);
 }
 
+TEST_F(PlannerTest, FirstShortLossIsHeldDownForOneSecond) {
+  replace_buddy();
+  run_for(4s);
+  set_reachable(kB, true);
+  run_for(900ms);
+  EXPECT_TRUE(is_at_rest());
+  run_for(500ms);
+  EXPECT_TRUE(directives.contains(volume_.id));
+}
+
 TEST_F(PlannerTest, HoldDownDoublesWithEachLoss) {
   replace_buddy();
   for (int count = 0; count < 2; ++count) {

@@ -123,28 +123,28 @@ TEST_F(RecoveryLoadTest, VolumeStopsReturningToAFlappingLink) {
     get_network().heal_partitions();
     cluster->run_for(5s);
   }
-  // The hold-downs are 5, 10, 20 and then 40 s.
+  // The hold-downs are 1, 10, 20 and then 40 s.
   EXPECT_LE(failover_count, 8);
   EXPECT_TRUE(wait_until_synchronized(65s));
 }
 
-// The first pause causes a failover, but no pause is long enough for the leader to miss the server.
+// A pause causes a failover, but none is long enough for the leader to miss the server.
 TEST_F(RecoveryLoadTest, VolumeIsHeldDownBeforeItReturnsToABrieflyPausedServer) {
   start_cluster({});
-  for (int round = 0; round < 2; ++round) {
+  for (const auto& [pause_count, hold_down] : {std::pair(1, 1s), {3, 10s}, {3, 20s}}) {
     // Long enough for the failure detection timeouts to fall to their minimum.
     cluster->run_for(2min);
     const uint64_t initial_count = get_counter("control.configuration");
-    for (int pause_count = 0; pause_count < 3; ++pause_count) {
+    for (int index = 0; index < pause_count; ++index) {
       cluster->record_fault("pause", old_buddy->get_name());
       old_buddy->get_host().pause();
       submit_write(3);
       cluster->run_for(400ms);
       old_buddy->get_host().resume();
-      cluster->run_for(1100ms);
+      cluster->run_for(index + 1 < pause_count ? 1100ms : 0ms);
     }
-    // Only the failover: these 4.5 s and 9.5 s are within the hold-downs of 5 s and 10 s.
-    cluster->run_for(round * 5s);
+    // Only the failover happens until 100 ms before a hold-down from the first pause would end.
+    cluster->run_for(hold_down - (pause_count - 1) * 1500ms - 500ms);
     EXPECT_EQ(get_counter("control.configuration") - initial_count, 1U);
     EXPECT_FALSE(is_member(*old_buddy));
     ASSERT_TRUE(wait_until_synchronized(3s));
@@ -167,7 +167,7 @@ TEST_F(RecoveryLoadTest, HoldDownAppliesIfTheFailoverPrecededTheAbsence) {
   replace_buddy();
   cluster->run_for(1s);
   get_network().heal_partitions();
-  EXPECT_FALSE(cluster->run_until([&] { return is_member(*old_buddy); }, 5s));
+  EXPECT_FALSE(cluster->run_until([&] { return is_member(*old_buddy); }, 1s));
   EXPECT_TRUE(wait_until_synchronized(3s));
 }
 
