@@ -126,7 +126,7 @@ TEST_F(PlannerTest, ReturnedBuddyGetsOnlyTheReplayAfterTheHoldDown) {
   commit_directive(kA, kB, 1500);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, kC));
   EXPECT_FALSE(fills[volume_.id].second.is_full_copy);
-  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  finish_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
   run_for(5min);
   EXPECT_TRUE(is_at_rest());
@@ -279,7 +279,7 @@ TEST_F(PlannerTest, ReplayReplacesAHalfFinishedFullCopy) {
   return_buddy_during_full_copy(50);
   EXPECT_TRUE(fills.empty());
   commit_directive(kA, kB, 1500);
-  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  finish_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
 }
 
@@ -296,7 +296,7 @@ TEST_F(PlannerTest, ReplayNeedsNoSpace) {
   set_reachable(kB, true);
   run_for(6s);
   commit_directive(kA, kB, 1500);
-  expect_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  expect_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
 }
 
 TEST_F(PlannerTest, FullCopyWaitsForSpaceAndThenUsesAnotherServer) {
@@ -462,7 +462,7 @@ TEST_F(PlannerTest, RejoinIsAttemptedDuringTheFullCopyThatReplacesIt) {
   ASSERT_TRUE(volume_.find_copy(kC)->is_reserved);
   wait_for_directive(kA, kB, 1min);
   commit_directive(kA, kB, 1500);
-  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  finish_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
 }
 
@@ -563,7 +563,7 @@ TEST_F(PlannerTest, RepairGoesAheadOfADrain) {
   set_reachable(kB, true);
   run_for(6s);
   commit_directive(kA, kB, 1500);
-  finish_fill(kA, kB, {1000, 1500}, FillPriority::kReplay);
+  finish_fill(kD, kB, {1000, 1500}, FillPriority::kReplay);
   expect_fill(kB, kC, {0, 1500}, FillPriority::kDrain);
 }
 
@@ -739,7 +739,7 @@ TEST_F(PlannerTest, FormerPrimaryResumesItsRoleAsSoonAsItsReplayEnds) {
   set_reachable(kA, true);
   run_for(6s);
   commit_directive(kB, kA, 1500);
-  finish_fill(kB, kA, {900, 1500}, FillPriority::kReplay);
+  finish_fill(kC, kA, {900, 1500}, FillPriority::kReplay);
   commit_directive(kA, kB, 1600);
 
   reconfigure(state.volumes[other.id], kB, kA, 900);

@@ -163,7 +163,8 @@ class VolumePlanner {
   }
 
   // Fills the start of `gap`. Members come first, because a retained copy also sends blocks that
-  // have been overwritten since.
+  // have been overwritten since. But the former temporary buddy comes first for a replay: it has
+  // just lost this volume's load, which the primary still carries.
   VolumePlan plan_fill(DiskId target, const SequenceRanges& gap, FillPriority priority) const {
     const SequenceRange first_range = gap.get_ranges().front();
     boost::container::small_vector<std::pair<DiskId, SequenceRange>, 4> sources;
@@ -175,7 +176,10 @@ class VolumePlanner {
     }
     if (sources.empty()) return make_wait(WaitReason::kMissingData);
     std::ranges::sort(sources, std::greater(), [&](const auto& source) {
-      return std::tuple(source.second.through, volume_.is_member(source.first),
+      const bool is_former_buddy =
+          priority == FillPriority::kReplay && !volume_.is_member(source.first) &&
+          !has_base_data(*volume_.find_copy(source.first)) && get_disk(source.first).accepts_copies;
+      return std::tuple(source.second.through, is_former_buddy, volume_.is_member(source.first),
                         !is_leaving(source.first), source.first);
     });
     const auto& [source, range] = sources[hints_.failure_count % sources.size()];
