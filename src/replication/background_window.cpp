@@ -26,7 +26,6 @@ constexpr uint64_t kMinPathReplyCount = 16;
 // capacity cannot make peers suspect each other.
 constexpr Duration kFloorQueueDelay = 20ms;
 constexpr Duration kMaxQueueDelay = 200ms;
-constexpr double kMinRequestsPerSecond = 4;
 // A round trip that rises by this much at once includes a TCP retransmission timeout.
 constexpr Duration kLossDelayIncrease = 150ms;
 // What a reply multiplies the floor's share by. They cancel out if 8% of the replies decrease it.
@@ -42,9 +41,7 @@ uint64_t BackgroundWindow::get_request_bytes() const {
       std::clamp(window_bytes_ * allowed_share_, std::min(window_bytes_, kEfficientWindowBytes),
                  window_bytes_) /
       kRequestsPerWindow;
-  return std::max<uint64_t>(
-             static_cast<uint64_t>(std::max(size_bytes, min_request_bytes_)) / kBlockBytes, 1) *
-         kBlockBytes;
+  return std::max<uint64_t>(static_cast<uint64_t>(size_bytes) / kBlockBytes, 1) * kBlockBytes;
 }
 
 Duration BackgroundWindow::get_send_interval() const {
@@ -144,9 +141,6 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
     window_bytes_ += weight * kAdditiveBytesPerSecond * round_trip_seconds;
   }
   window_bytes_ = std::max(window_bytes_, kMinBytesPerSecond * to_seconds(target_delay_));
-  const double rate = std::max(window_bytes_ / to_seconds(target_delay_), min_rate_);
-  min_request_bytes_ = std::min({static_cast<double>(limits.min_request_bytes),
-                                 kEfficientWindowBytes, rate / kMinRequestsPerSecond});
 }
 
 }  // namespace buddy

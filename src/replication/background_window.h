@@ -20,8 +20,6 @@ struct BackgroundLimits {
   bool is_competing = false;
   // Above its floor, it seeks no higher rate than this, unless this is 0.
   uint64_t max_bytes_per_second = 0;
-  // It sends requests of this size instead of more and smaller ones, if that leaves 4 per second.
-  uint64_t min_request_bytes = 0;
 };
 
 // Delay-based congestion control for one stream of background requests, such as a fill flow.
@@ -75,7 +73,6 @@ class BackgroundWindow {
   Duration target_delay_{};
   // The part of the target delay that is this stream's own.
   double allowed_share_ = 0;
-  double min_request_bytes_ = 0;
   MonotonicTime send_time_{};
   uint64_t sent_bytes_ = 0;
 };

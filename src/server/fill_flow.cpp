@@ -99,7 +99,6 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
   limits.min_bytes_per_second = lease_.min_bytes_per_second();
   limits.is_competing = lease_.is_rebuild();
   const bool is_idle = reply.is_idle != 0 && context_.statistics.is_idle(runtime_.get_time());
-  if (is_idle || is_urgent_) limits.min_request_bytes = 0;
   if (is_idle) {
     limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
     limits.min_bytes_per_second = std::max(limits.min_bytes_per_second, kIdleMinBytesPerSecond);

@@ -1,7 +1,6 @@
 #include "server/foreground_baseline.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -12,18 +11,15 @@ namespace {
 // more.
 constexpr double kP99Share = 0.1;
 constexpr Duration kMinAllowedDelay = 250us;
-// Fewer requests cost less processor time. At this rate, which even slow disks and links have, one
-// request takes the allowed delay.
-constexpr double kMinDeviceBytesPerSecond = 16 * kMiB;
+// Of the base delay and of the allowed one. Longer delays are an overload, in which background work
+// must yield before the clients' windows do.
+constexpr Duration kMaxDelay = 20ms;
 
 constexpr uint64_t kMinGroupSampleCount = 50;
 constexpr size_t kGroupCount = 240;
-// Most groups are too short to contain the events that set the p99 of a longer period.
-constexpr double kP99Quantile = 0.8;
 
 // A median does not show every tail. So the limits shrink while more than kMaxLateShare of the
-// writes exceed the usual p99 by kTailFactor times the allowed delay.
-constexpr double kTailFactor = 1.5;
+// writes exceed the usual p99 by the allowed delay.
 constexpr double kMaxLateShare = 0.01;
 constexpr double kScaleStep = 0.03;
 constexpr double kMaxDecreaseSteps = 5;
@@ -38,13 +34,12 @@ double compute_late_share(const LatencyHistogram& latencies, Duration limit) {
          static_cast<double>(std::max<uint64_t>(latencies.get_count(), 1));
 }
 
-// Returns the new `quantile` of `history`, which neither a stall nor a burst moves.
-Duration append_to_history(std::deque<Duration>& history, Duration value, double quantile) {
+// Returns the new median of `history`, which neither a stall nor a burst moves.
+Duration append_to_history(std::deque<Duration>& history, Duration value) {
   if (history.size() == kGroupCount) history.pop_front();
   history.push_back(value);
   std::vector<Duration> values(history.begin(), history.end());
-  const auto element =
-      values.begin() + std::lround(quantile * static_cast<double>(values.size() - 1));
+  const auto element = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, element);
   return *element;
 }
@@ -54,24 +49,22 @@ Duration append_to_history(std::deque<Duration>& history, Duration value, double
 ForegroundBaseline::ForegroundBaseline() : limits_{.allowed_delay = kMinAllowedDelay} {}
 
 void ForegroundBaseline::record_latencies(const LatencyHistogram& latencies, Phase phase) {
-  if (phase == Phase::kNormal) unfinished_group_.merge(latencies);
+  if (phase != Phase::kFilling) unfinished_group_.merge(latencies);
   if (unfinished_group_.get_count() >= kMinGroupSampleCount) {
     const LatencyHistogram group = std::exchange(unfinished_group_, {});
-    median_ = append_to_history(medians_, group.get_quantile(0.5), 0.5);
-    p99_ = append_to_history(p99s_, group.get_quantile(0.99), kP99Quantile);
+    median_ = append_to_history(medians_, group.get_quantile(0.5));
+    p99_ = append_to_history(p99s_, group.get_quantile(0.99));
   }
   if (medians_.empty()) return;
   const Duration allowed_delay =
-      std::max(from_seconds(kP99Share * to_seconds(p99_)), kMinAllowedDelay);
-  const double late_share =
-      compute_late_share(latencies, p99_ + from_seconds(kTailFactor * to_seconds(allowed_delay)));
-  const double step_count = std::max(1 - late_share / kMaxLateShare, -kMaxDecreaseSteps);
+      std::clamp(from_seconds(kP99Share * to_seconds(p99_)), kMinAllowedDelay, kMaxDelay);
+  const double late_share = compute_late_share(latencies, p99_ + allowed_delay);
+  const double step_count = phase == Phase::kOutage
+                                ? -kMaxDecreaseSteps
+                                : std::max(1 - late_share / kMaxLateShare, -kMaxDecreaseSteps);
   scale_ = std::clamp(scale_ + step_count * kScaleStep, kMinScale, 1.0);
-  if (phase == Phase::kOutage) scale_ = kMinScale;
-  limits_.base_delay = from_seconds(scale_ * to_seconds(median_));
+  limits_.base_delay = from_seconds(scale_ * to_seconds(std::min(median_, kMaxDelay)));
   limits_.allowed_delay = from_seconds(scale_ * to_seconds(allowed_delay));
-  limits_.min_request_bytes =
-      static_cast<uint64_t>(kMinDeviceBytesPerSecond * to_seconds(allowed_delay));
 }
 
 }  // namespace buddy

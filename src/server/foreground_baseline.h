@@ -8,12 +8,13 @@
 namespace buddy {
 
 // Learns how a server's foreground behaves without re-copy, and derives the limits of its
-// background work from that.
+// background work from that. An outage counts too, because a heal need not be calmer than the
+// outage that it ends.
 class ForegroundBaseline {
  public:
   enum class Phase {
     kNormal,
-    // The server misses a partner. The heal will start with the lowest limits.
+    // The server misses a partner. After a few seconds, the heal will start with the lowest limits.
     kOutage,
     // It sends or receives fills.
     kFilling,

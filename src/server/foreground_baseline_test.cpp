@@ -24,7 +24,7 @@ TEST_F(ForegroundBaselineTest, AllowsAFixedDelayOrAShareOfTheP99) {
   observe_seconds(10, 1ms);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
   EXPECT_NEAR(get_allowed_ms(), 0.25, 0.02);
-  observe_seconds(11, 40ms);
+  observe_seconds(40, 40ms);
   EXPECT_NEAR(get_allowed_ms(), 4, 0.3);
 }
 
@@ -41,8 +41,19 @@ TEST_F(ForegroundBaselineTest, LimitsShrinkWhileRecoveryRaisesTheP99) {
   EXPECT_NEAR(get_base_ms(), 0.4, 0.04);
   observe_seconds(20, 1ms, Phase::kFilling);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
-  observe_seconds(1, 1ms, Phase::kOutage);
-  EXPECT_NEAR(get_base_ms(), 0.4, 0.04);
+}
+
+TEST_F(ForegroundBaselineTest, HealStartsLowAndRisesToTheLatencyOfALongOutage) {
+  observe_seconds(600, 1ms);
+  observe_seconds(600, 2ms, Phase::kOutage);
+  EXPECT_NEAR(get_base_ms(), 0.8, 0.08);
+  observe_seconds(20, 2ms, Phase::kFilling);
+  EXPECT_NEAR(get_base_ms(), 2, 0.14);
+}
+
+TEST_F(ForegroundBaselineTest, DoesNotTakeAnOverloadForTheUsualLatency) {
+  observe_seconds(600, 1s);
+  EXPECT_LE(get_base_ms() + get_allowed_ms(), 40);
 }
 
 }  // namespace

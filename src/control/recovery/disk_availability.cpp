@@ -18,18 +18,11 @@ constexpr size_t kMinMassOutageServers = 2;
 // A server that starts without its store may only have started too early. Otherwise the data has
 // one copy, so this is much shorter than the wait for an absent server.
 constexpr Duration kReplacedDiskWait = 30s;
-constexpr Duration kMinReplayDeadline = 30s;
 constexpr seconds kAbsenceRecordInterval = 5s;
 // A controller that has just started has not heard the running disks yet.
 constexpr Duration kMinInheritedAbsence = 2s;
 // Longer than the back-off and the hold-down between two attempts of a volume.
 constexpr Duration kFailedJoinLifetime = 2min;
-
-// The rest of the absence's length is left for the hold-down, and for noticing the return.
-Deadline make_replay_deadline(Duration absence, MonotonicTime start_time) {
-  const Duration length = std::max(absence * 2 / 3, kMinReplayDeadline);
-  return {start_time + length, length};
-}
 
 bool is_expiry_recorded(const ClusterState& state, DiskId disk) {
   const auto record = state.absence_seconds.find(disk);
@@ -73,14 +66,6 @@ const AvailabilityTracker::Entry& AvailabilityTracker::get_entry(DiskId disk) co
   static constexpr Entry kUnknown{.availability = {.availability = Availability::kExpired}};
   const Disk* record = context_.get_state().disks.find(disk);
   return record != nullptr && record->index < entries_.size() ? entries_[record->index] : kUnknown;
-}
-
-Deadline AvailabilityTracker::get_replay_deadline(DiskId disk, MonotonicTime start_time) const {
-  const Deadline& deadline = get_entry(disk).replay_deadline;
-  if (start_time < deadline.end_time + deadline.length) return deadline;
-  // This leader has not seen the absence, which may have been long.
-  return make_replay_deadline(seconds(context_.get_state().settings.server_wait_seconds()),
-                              start_time);
 }
 
 void AvailabilityTracker::record_failed_join(DiskId disk, MonotonicTime now) {
@@ -182,12 +167,6 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
     result.availability = Availability::kExpired;
   } else {
     result.availability = result.is_writable ? Availability::kHeldDown : Availability::kAwaited;
-  }
-  entry.was_absent |= !status.is_reachable || !is_healthy;
-  if (result.availability == Availability::kStable && std::exchange(entry.was_absent, false)) {
-    // A short absence must not bring forward the replays of a long one.
-    const Deadline deadline = make_replay_deadline(now - entry.absence_time, now);
-    if (deadline.end_time > entry.replay_deadline.end_time) entry.replay_deadline = deadline;
   }
   entry.deadline = result.is_writable ? hold_down_end : wait_end;
   record_absence(disk.id, entry, std::min(now, wait_end));

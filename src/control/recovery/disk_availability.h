@@ -36,11 +36,6 @@ struct DiskAvailability {
   bool operator==(const DiskAvailability&) const = default;
 };
 
-struct Deadline {
-  MonotonicTime end_time = MonotonicTime::min();
-  Duration length{};
-};
-
 class AvailabilityTracker {
  public:
   // `on_changed` runs for each disk whose DiskAvailability changes.
@@ -57,8 +52,6 @@ class AvailabilityTracker {
   MonotonicTime get_absence_time(DiskId disk) const { return get_entry(disk).absence_time; }
   // When the disk's hold-down or wait ends.
   MonotonicTime get_deadline(DiskId disk) const { return get_entry(disk).deadline; }
-  // When the replays to the disk that began at `start_time` are due.
-  Deadline get_replay_deadline(DiskId disk, MonotonicTime start_time) const;
   // A member has failed to pair with `disk`, although the leader hears both.
   void record_failed_join(DiskId disk, MonotonicTime now);
   // When the wait ends for a volume whose attempts to pair with `disk` fail since `start_time`.

@@ -8,8 +8,12 @@ namespace {
 
 // Sources report their progress at this interval too.
 constexpr Duration kUpdateInterval = 1s;
+// Volumes are to have two copies 10 minutes after a heal. A flow at its floor finishes kCatchUpTime
+// after its schedule, and the rest of that time is left for the hold-down.
+constexpr Duration kReplayDuration = 9min;
+constexpr Duration kCatchUpTime = 30s;
 // For every fill other than a replay.
-constexpr Duration kCopyDeadline = 6h;
+constexpr Duration kCopyDuration = 6h;
 // Hardware that cannot meet a deadline must not get an ever higher floor.
 constexpr double kMaxCatchUpFactor = 2;
 // A rebuild slows the volume whose rate it follows, and that shows only some seconds later.
@@ -21,13 +25,20 @@ constexpr double kMinSufficientRate = 64 * kKiB;
 constexpr double kRateDecay = 0.7;
 constexpr double kMinReportCount = 2;
 
-double compute_deadline_rate(uint64_t remaining_bytes, uint64_t peak_bytes, Deadline deadline,
-                             MonotonicTime now) {
-  // The bytes are estimates, so a flow that seems to be ahead keeps this rate.
-  const double even_rate = static_cast<double>(peak_bytes) / to_seconds(deadline.length);
-  if (now >= deadline.end_time) return kMaxCatchUpFactor * even_rate;
-  return std::clamp(static_cast<double>(remaining_bytes) / to_seconds(deadline.end_time - now),
-                    even_rate, kMaxCatchUpFactor * even_rate);
+// A flow's replays are due from the end of their target's hold-down, unless that is too long ago to
+// have caused them.
+MonotonicTime get_replay_start_time(MonotonicTime start_time, MonotonicTime hold_down_end) {
+  return start_time < hold_down_end + kReplayDuration ? std::min(start_time, hold_down_end)
+                                                      : start_time;
+}
+
+// The rate that makes up the lag behind an even schedule of `duration`. A flow that keeps up by
+// itself has no floor, because a floor also holds during the foreground's bursts.
+double compute_floor_rate(uint64_t sent_bytes, uint64_t remaining_bytes, Duration elapsed,
+                          Duration duration) {
+  const double even_rate = static_cast<double>(sent_bytes + remaining_bytes) / to_seconds(duration);
+  const double lag_bytes = even_rate * to_seconds(elapsed) - static_cast<double>(sent_bytes);
+  return std::clamp(lag_bytes / to_seconds(kCatchUpTime), 0.0, kMaxCatchUpFactor * even_rate);
 }
 
 }  // namespace
@@ -49,8 +60,10 @@ void HealSchedule::LinkTotals::add_flow(const Flow& flow, const FlowBacklog& bac
   }
 }
 
-void HealSchedule::record_progress(FlowId flow, uint64_t added_bytes) {
-  flows_[flow].sent_bytes += static_cast<double>(added_bytes);
+void HealSchedule::record_progress(FlowId id, FillPriority priority, uint64_t added_bytes) {
+  Flow& flow = flows_[id];
+  flow.sent_bytes += static_cast<double>(added_bytes);
+  flow.periods[to_integer(priority)].sent_bytes += added_bytes;
 }
 
 void HealSchedule::update(MonotonicTime now, Duration rejoin_time) {
@@ -114,15 +127,19 @@ void HealSchedule::update_flow(const FlowBacklog& backlog, Flow& flow, Monotonic
     const FillPriority priority{index};
     const auto [request_count, remaining_bytes] = backlog.requests[index];
     Period& period = flow.periods[index];
-    if (request_count == 0 || period.peak_bytes == 0) period = {.start_time = now};
-    if (request_count == 0) continue;
-    period.peak_bytes = std::max(period.peak_bytes, remaining_bytes);
-    const Deadline deadline = priority == FillPriority::kReplay
-                                  ? disks_.get_replay_deadline(backlog.id.target, period.start_time)
-                                  : Deadline{period.start_time + kCopyDeadline, kCopyDeadline};
+    if (request_count == 0) {
+      period = {};
+      continue;
+    }
+    MonotonicTime start_time = period.start_time.value_or(now);
+    period.start_time = start_time;
+    const bool is_replay = priority == FillPriority::kReplay;
+    if (is_replay)
+      start_time = get_replay_start_time(start_time, disks_.get_deadline(backlog.id.target));
     flow.remaining_bytes += remaining_bytes;
-    flow.floor_rate += compute_deadline_rate(remaining_bytes, period.peak_bytes, deadline, now);
-    flow.is_rebuild |= priority <= FillPriority::kFullCopy && priority != FillPriority::kReplay;
+    flow.floor_rate += compute_floor_rate(period.sent_bytes, remaining_bytes, now - start_time,
+                                          is_replay ? kReplayDuration : kCopyDuration);
+    flow.is_rebuild |= priority <= FillPriority::kFullCopy && !is_replay;
   }
 }
 

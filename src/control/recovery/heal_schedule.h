@@ -23,7 +23,7 @@ class HealSchedule {
                const FillQueue& queue, LinkUsage& usage)
       : context_(context), disks_(disks), queue_(queue), usage_(usage) {}
 
-  void record_progress(FlowId flow, uint64_t added_bytes);
+  void record_progress(FlowId flow, FillPriority priority, uint64_t added_bytes);
   bool is_update_due(MonotonicTime now) const { return now >= next_update_time_; }
   // Recomputes the floors and the rates. The queued rejoins need `rejoin_time`.
   void update(MonotonicTime now, Duration rejoin_time);
@@ -37,8 +37,8 @@ class HealSchedule {
  private:
   // The requests of one flow and priority, since there last were none.
   struct Period {
-    MonotonicTime start_time;
-    uint64_t peak_bytes = 0;
+    std::optional<MonotonicTime> start_time;
+    uint64_t sent_bytes = 0;
   };
 
   struct Flow {

@@ -91,7 +91,7 @@ class Planner final : public RecoveryPlanner {
     if (fill == nullptr || volume == nullptr || sent_bytes <= fill->sent_bytes) return;
     const uint64_t added_bytes = sent_bytes - std::exchange(fill->sent_bytes, sent_bytes);
     executor_.record_progress(id, added_bytes, get_time());
-    schedule_.record_progress(fill->flow, added_bytes);
+    schedule_.record_progress(fill->flow, fill->priority, added_bytes);
     usage_.record_bytes(fill->flow, added_bytes);
     if (fill->is_full_copy)
       sizes_.record_full_copy_progress(*volume, fill->flow.target, added_bytes);

@@ -662,25 +662,39 @@ TEST_F(PlannerTest, PrimaryMovesToTheClientsZone) {
   EXPECT_TRUE(is_at_rest());
 }
 
-TEST_F(PlannerTest, ReplayFloorMeetsTheDeadlineAndAtMostDoubles) {
-  constexpr uint64_t kChangedBytes = 400 * kMiB;
+TEST_F(PlannerTest, ReplayHasAFloorOnlyBehindItsScheduleAndAtMostTwiceItsRate) {
+  // The schedule is 1 MiB/s.
+  constexpr uint64_t kChangedBytes = 540 * kMiB;
   replace_buddy();
   run_for(595s);
   report_copy(volume_, kC, kChangedBytes);
   set_reachable(kB, true);
-  run_for(6s);
+  run_for(5500ms);
   commit_directive(kA, kB, 1500);
-  const auto run_slow_fill = [&](Duration duration) {
+  uint64_t sent_bytes = 0;
+  const auto run_fill = [&](Duration duration, uint64_t bytes_per_second) {
     for (; duration > 0s; duration -= 1s) {
-      planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, world.get_time() / 1s);
+      sent_bytes += bytes_per_second;
+      planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, sent_bytes);
       run_for(1s);
     }
-    return leases[kA].flows(0).min_bytes_per_second();
+    return leases[kC].flows(0).min_bytes_per_second();
   };
-  // Two thirds of the absence are 400 s.
-  EXPECT_NEAR(run_slow_fill(3s), kMiB, 20 * kKiB);
-  EXPECT_NEAR(run_slow_fill(97s), kChangedBytes / 300.0, 20 * kKiB);
-  EXPECT_NEAR(run_slow_fill(10min), 2 * kMiB, 20 * kKiB);
+  EXPECT_EQ(run_fill(100s, 2 * kMiB), 0U);
+  EXPECT_EQ(run_fill(95s, 1), 0U);
+  EXPECT_NEAR(run_fill(35s, 1), kMiB, 60 * kKiB);
+  EXPECT_NEAR(run_fill(10min, 1), 2 * kMiB, 20 * kKiB);
+}
+
+TEST_F(PlannerTest, ReplayComesFromThePrimaryIfTheFormerBuddyFails) {
+  replace_buddy();
+  set_reachable(kB, true);
+  run_for(6s);
+  commit_directive(kA, kB, 1500);
+  expect_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
+  end_fill(volume_, FillOutcome::kFailed);
+  run_for(1s);
+  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
 }
 
 TEST_F(PlannerTest, TimeToHealFollowsTheMeasuredRate) {

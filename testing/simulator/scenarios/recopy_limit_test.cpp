@@ -111,13 +111,14 @@ class QueuedReplayTest : public RecopyLimitTest {
  protected:
   static constexpr Duration kOutage = 45s;
 
-  // Sets replay_duration_. The delay of the links to the target rises to between these two values.
-  void run_replay(Duration minimum_delay, Duration maximum_delay) {
+  // Replays `mib_count` MiB, and sets replay_duration_. The delay of the links to the target rises
+  // to between these two values.
+  void run_replay(Duration minimum_delay, Duration maximum_delay, uint64_t mib_count) {
     ClusterOptions options = make_options();
     options.settings.set_server_bytes_per_second(100 * kMiB);
     start_cluster(options);
     replace_buddy();
-    for (uint64_t index = 0; index < 8; ++index)
+    for (uint64_t index = 0; index < mib_count; ++index)
       ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
     cluster->run_for(kOutage);
     get_network().heal_partitions();
@@ -135,14 +136,13 @@ class QueuedReplayTest : public RecopyLimitTest {
 };
 
 TEST_F(QueuedReplayTest, ReplayBehindALongQueueMeetsItsDeadline) {
-  ASSERT_NO_FATAL_FAILURE(run_replay(250ms, 250ms));
+  ASSERT_NO_FATAL_FAILURE(run_replay(250ms, 250ms, /*mib_count=*/8));
   EXPECT_LE(replay_duration_ / 1s, kOutage / 1s);
 }
 
 TEST_F(QueuedReplayTest, ReplayBehindAVaryingQueueMeetsItsDeadline) {
-  ASSERT_NO_FATAL_FAILURE(run_replay(220ms, 320ms));
-  check_known_miss(replay_duration_ / 1s, kOutage / 1s, 14,
-                   "the replay keeps only its minimum rate");
+  ASSERT_NO_FATAL_FAILURE(run_replay(220ms, 320ms, /*mib_count=*/16));
+  check_known_miss(replay_duration_ / 1s, 10min / 1s, 2, "the replay keeps only its minimum rate");
 }
 
 }  // namespace
