@@ -3,22 +3,28 @@
 from harness import wait_until
 
 
-def destroy_control_plane(cluster):
-    cluster.destroy(*cluster.get_processes("controller"), *cluster.get_processes("etcd"))
+def list_names(cluster, role, cell):
+    """`cell` is None in a cluster of one cell."""
+    return [name for name, entry in cluster.get_processes(role).items()
+            if cell is None or entry["cell"] == cell]
 
 
-def bootstrap_etcd(cluster):
-    members = cluster.get_processes("etcd")
+def destroy_control_plane(cluster, cell=None):
+    cluster.destroy(*list_names(cluster, "controller", cell), *list_names(cluster, "etcd", cell))
+
+
+def bootstrap_etcd(cluster, cell=None):
+    members = list_names(cluster, "etcd", cell)
     for name in members:
         cluster.run("etcd", "--authorize-bootstrap", "--config",
                     cluster.directory / f"config/etcd/{name}.toml")
     cluster.start(*members)
 
 
-def restore_control_plane(cluster, backup):
-    bootstrap_etcd(cluster)
-    cluster.start(*cluster.get_processes("controller"), "--flag", "restore")
-    cluster.run("control", "restore", backup)
+def restore_control_plane(cluster, backup, cell=None):
+    bootstrap_etcd(cluster, cell)
+    cluster.start(*list_names(cluster, "controller", cell), "--flag", "restore")
+    cluster.run("control", "restore", backup, *([] if cell is None else ["--cell", cell]))
 
 
 def has_finding(cluster, code):

@@ -145,6 +145,11 @@ class Cluster:
         entries = self.run_json("cluster", "ps", "--dir", self.directory)
         return {entry["name"]: entry for entry in entries if role in (None, entry["role"])}
 
+    def get_control_names(self, cell):
+        """Returns the names of the cell's controllers and etcd members."""
+        return [name for name, entry in self.get_processes().items()
+                if entry["role"] in ("controller", "etcd") and entry["cell"] == cell]
+
     def get_servers(self):
         return {server["name"]: server for server in self.run_json("server-admin", "list")}
 

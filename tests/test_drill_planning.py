@@ -2,6 +2,7 @@
 
 import socket
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -107,6 +108,17 @@ def test_control_outage_exempts_only_disturbed_volumes_and_only_while_it_lasts()
         ("v01", 10, 15),
         ("v02", 10, 15),
     }
+
+
+def test_control_outage_of_one_cell_exempts_no_volume_of_another():
+    processes = [replace(process, name=f"{process.name}-{cell}", cell=cell)
+                 for process in SERVERS + CONTROLLERS for cell in (0, 1)]
+    placement = {f"v{cell}": (f"s0-{cell}", f"s1-{cell}") for cell in (0, 1)}
+    events = [Event(10, "pause", ["control-cell-0"], duration=5), Event(3, "kill", ["r0"])]
+    steps = faults.plan_steps(Scenario(events=events), TargetSelector(processes, "z0", seed=1))
+    periods = stall_conditions.find_exempt_periods(
+        placement, dict.fromkeys(placement, CLIENT), steps, [])
+    assert periods == [stall_conditions.ExemptPeriod(10, 15, ["v0"])]
 
 
 def test_socket_counters_attribute_bytes_to_links(monkeypatch):

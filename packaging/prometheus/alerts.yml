@@ -1,5 +1,6 @@
-# Alert rules for a scrape job named "buddy". The cluster-wide series come from the leader only, so
-# `max` hides a change of leader. docs/runbook.md says what to do.
+# Alert rules for a scrape job named "buddy". The cluster-wide series come from the leaders only, so
+# `max` hides a change of leader. With several cells, the targets file adds the label `cell`, and
+# each cell alerts by itself. docs/runbook.md says what to do.
 #
 # buddy_cluster_finding has a series for each reason of the verdict of `buddy status`. Every one of
 # them alerts, except for volumes_moving: by a rule of its own, or by one of the first two.
@@ -7,7 +8,7 @@ groups:
   - name: buddy
     rules:
       - alert: BuddyClusterCritical
-        expr: max by (code) (buddy_cluster_finding{code!~"volumes_unavailable|log_rolled_back"}) == 3
+        expr: max by (cell, code) (buddy_cluster_finding{code!~"volumes_unavailable|log_rolled_back"}) == 3
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -15,7 +16,7 @@ groups:
 
       - alert: BuddyClusterWarning
         expr: >
-          max by (code) (buddy_cluster_finding{
+          max by (cell, code) (buddy_cluster_finding{
             code!~"volumes_degraded|volumes_moving|recopy_paused|space_low|blocks_damaged"}) == 2
         for: 5m
         labels: {severity: warning}
@@ -23,14 +24,17 @@ groups:
           summary: "`buddy status` reports {{ $labels.code }}."
 
       - alert: BuddyVolumesUnavailable
-        expr: max(buddy_volumes{state="unavailable"}) > 0
+        expr: max by (cell) (buddy_volumes{state="unavailable"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} volumes are not serving; `buddy status` gives the reasons."
 
       - alert: BuddyNoLeader
-        expr: absent(buddy_controller_is_leader == 1)
+        expr: >
+          absent(buddy_controller_is_leader == 1)
+          or count by (cell) (up{job="buddy", role="controller", cell!=""})
+            unless count by (cell) (buddy_controller_is_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -44,14 +48,14 @@ groups:
 
       # The range keeps a failover or an election, which hides the finding, from restarting the delay.
       - alert: BuddyVolumesDegraded
-        expr: max(max_over_time(buddy_cluster_finding{code="volumes_degraded"}[2m]))
+        expr: max by (cell) (max_over_time(buddy_cluster_finding{code="volumes_degraded"}[2m]))
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: Volumes lack two complete copies; `buddy status` gives the reasons.
 
       - alert: BuddyRecopyPaused
-        expr: max(buddy_cluster_finding{code="recopy_paused"})
+        expr: max by (cell) (buddy_cluster_finding{code="recopy_paused"})
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -80,21 +84,21 @@ groups:
           summary: "The disk of {{ $labels.instance }} is slow (2), full (3) or failed (4): {{ $value }}."
 
       - alert: BuddyDamagedBlocks
-        expr: max(buddy_fleet_damaged_blocks) > 0
+        expr: max by (cell) (buddy_fleet_damaged_blocks) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} damaged blocks have not been repaired."
 
       - alert: BuddySpaceLow
-        expr: max(buddy_cluster_finding{code="space_low"})
+        expr: max by (cell) (buddy_cluster_finding{code="space_low"})
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: There is little or no space for a new volume.
 
       - alert: BuddyWriteLatencyHigh
-        expr: max(buddy_fleet_write_p99_seconds) > 0.005
+        expr: max by (cell) (buddy_fleet_write_p99_seconds) > 0.005
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -19,6 +19,26 @@ tests:
             exp_annotations:
               summary: "3 volumes are not serving; `buddy status` gives the reasons."
 
+  - name: Another cell's leader does not hide a cell without one
+    interval: 15s
+    input_series:
+      - {series: 'up{job="buddy",role="controller",instance="c1",cell="0"}', values: 1x5}
+      - {series: 'up{job="buddy",role="controller",instance="c2",cell="1"}', values: 0x5}
+      - {series: 'buddy_controller_is_leader{instance="c1",cell="0"}', values: 1x5}
+      - {series: 'buddy_volumes{instance="c1",cell="0",state="unavailable"}', values: 2x5}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: BuddyNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, cell: "1"}
+            exp_annotations: {summary: "No controller leads, so no volume can fail over."}
+      - eval_time: 1m
+        alertname: BuddyVolumesUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, cell: "0"}
+            exp_annotations:
+              summary: "2 volumes are not serving; `buddy status` gives the reasons."
+
   - name: An outage of six processes is one alert
     interval: 1m
     input_series:

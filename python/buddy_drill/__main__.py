@@ -118,7 +118,7 @@ def list_affected(arguments: argparse.Namespace) -> bool:
         return json.loads(read_text(path)) if path else AdminClient().query_json(group, "list")
 
     servers = [
-        Process(entry["name"], "server", entry["zone"], entry["rack"])
+        Process(entry["name"], "server", entry["zone"], entry["rack"], cell=entry.get("cell", 0))
         for entry in load_listing(arguments.servers, "server-admin")
     ]
     selector = TargetSelector(servers, leader_zone="", seed=1)

@@ -14,7 +14,7 @@ from .network import Partition
 from .scenario import Event, Scenario
 from .topology import Process, TargetSelector
 
-# Selects the controller that leads when the step runs.
+# Selects the controllers that lead their cells when the step runs.
 LEADER_SELECTOR = "leader"
 SIGNALS = {
     "pause": signal.SIGSTOP,
@@ -90,7 +90,7 @@ class FaultInjector:
             return
         targets = step.targets
         if LEADER_SELECTOR in event.targets:
-            targets = [*targets, self._cluster.find_leader()]
+            targets = [*targets, *self._cluster.find_leaders()]
         subject = targets[0].name if len(targets) == 1 else " ".join(event.targets)
         command = event.command.replace("{target}", subject)
         self._record_action(command or f"{event.action} {subject}")

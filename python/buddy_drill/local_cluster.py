@@ -47,6 +47,7 @@ class LocalCluster:
             "up",
             "--no-start",
             f"--servers={table.servers}",
+            *([f"--cells={table.cells}"] if table.cells != 1 else []),
             f"--network-namespaces={network.NAMESPACE_DIRECTORY}",
             *table.arguments,
         )
@@ -54,7 +55,8 @@ class LocalCluster:
         self._data_directories = {entry["name"]: entry["data_directory"] for entry in entries}
         self.fill_ports = {port for entry in entries for port in entry.get("fill_ports") or []}
         self.processes = [
-            Process(entry["name"], entry["role"], entry["zone"], entry["rack"] or "", entry["host"])
+            Process(entry["name"], entry["role"], entry["zone"], entry["rack"] or "", entry["host"],
+                    entry.get("cell") or 0)
             for entry in entries
         ]
         self.servers = [process for process in self.processes if process.role == "server"]
@@ -133,9 +135,11 @@ class LocalCluster:
             with contextlib.suppress(FileNotFoundError):
                 Path(f"/proc/{pid}/autogroup").write_text(str(CONTROL_NICENESS))
 
-    def find_leader(self) -> Process:
-        name = self.admin.query_json("status")["control"]["leader"]
-        return next(process for process in self.processes if process.name == name)
+    def find_leaders(self) -> list[Process]:
+        """Returns the leader of each cell that has one."""
+        status = self.admin.query_json("status")
+        names = {cell["leader"] for cell in (status["control"], *status.get("cells", []))}
+        return [process for process in self.processes if process.name in names]
 
     def _run_cluster_command(self, command: str, *arguments: str) -> None:
         AdminClient().run_command("cluster", command, "--dir", self.directory, *arguments)

@@ -5,6 +5,7 @@ import json
 import os
 import shlex
 import shutil
+import statistics
 import subprocess
 import threading
 import time
@@ -105,7 +106,7 @@ class DrillRunner:
 
     def _plan_steps(self) -> list[Step]:
         processes = self._cluster.processes + self._clients
-        leader_zone = self._cluster.find_leader().zone
+        leader_zone = statistics.mode(leader.zone for leader in self._cluster.find_leaders())
         return plan_steps(
             self._scenario, TargetSelector(processes, leader_zone, self._scenario.seed)
         )

@@ -34,6 +34,9 @@ def read_status(admin: AdminClient) -> Document:
         status = admin.query_json("status", timeout_seconds=STATUS_TIMEOUT_SECONDS)
     except DrillError as error:
         return {"error": str(error)}
+    # The sums would lack that cell's share.
+    if unknown_cells := [cell["cell"] for cell in status.get("cells", []) if not cell["is_known"]]:
+        return {"error": f"no answer from the cells {unknown_cells}"}
     sample: Document = {"unknown": status["unknown_volume_count"]}  # Included in "degraded".
     for section, keys in {
         "volumes": ("healthy", "degraded", "unavailable"),

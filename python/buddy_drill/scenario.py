@@ -39,6 +39,7 @@ DEFAULT_GOALS: Thresholds = {
 @dataclass(frozen=True)
 class ClusterTable:
     servers: int = 9
+    cells: int = 1
     tmpfs: bool = False
     prioritize_control: bool = False
     # All servers share this many cores after the prefill. 0 leaves them every core.

@@ -2,10 +2,10 @@
 
 import math
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .faults import Step
-from .topology import Process
+from .topology import CONTROL_ROLES, Process
 
 # The primary and the buddy of each volume before the load.
 Placement = dict[str, tuple[str, str]]
@@ -73,10 +73,19 @@ def find_exempt_periods(
             end = max(get_end_time(fault), 0 if is_replaced else get_end_time(earlier))
             add_period(fault.at, end, volumes)
         # A pair that no step has disturbed needs no control plane.
-        if (end := find_control_return_time(started)) > fault.at:
-            disturbing = [step for step in steps if step.at < end]
-            add_period(fault.at, end, find_affected_volumes(placement, disturbing))
+        for cell in sorted({target.cell for step in started for target in step.targets}):
+            if (end := find_control_return_time(confine_steps(started, cell))) > fault.at:
+                disturbing = confine_steps([step for step in steps if step.at < end], cell)
+                add_period(fault.at, end, find_affected_volumes(placement, disturbing))
     return periods
+
+
+def confine_steps(steps: list[Step], cell: int) -> list[Step]:
+    """Leaves only the targets of `cell`, because a cell's control plane serves no other cell."""
+    return [
+        replace(step, targets=[target for target in step.targets if target.cell == cell])
+        for step in steps
+    ]
 
 
 def find_double_failures(placement: Placement, first: Step, second: Step) -> set[str]:
@@ -94,7 +103,7 @@ def find_control_return_time(faults: list[Step]) -> float:
     zone_ends: dict[str, float] = {}
     for fault in faults:
         for target in fault.targets:
-            if target.role in ("controller", "etcd"):
+            if target.role in CONTROL_ROLES:
                 zone_ends[target.zone] = max(zone_ends.get(target.zone, 0), get_end_time(fault))
     ends = sorted(zone_ends.values())
     return ends[-CONTROL_MAJORITY] if len(ends) >= CONTROL_MAJORITY else 0

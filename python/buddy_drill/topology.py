@@ -8,6 +8,7 @@ from .commands import DrillError
 
 # A link's counters show it for each packet, so it counts against a budget.
 ETHERNET_HEADER_BYTES = 14
+CONTROL_ROLES = ("controller", "etcd")
 
 
 @dataclass(frozen=True, order=True)
@@ -17,6 +18,7 @@ class Process:
     zone: str
     rack: str = ""
     host: str = ""
+    cell: int = 0
 
 
 def get_shared_links(source: Process, target: Process) -> list[str]:
@@ -51,6 +53,11 @@ class TargetSelector:
         if selector == "servers":
             return self._servers
         name = self._aliases.get(selector, selector)
+        if match := re.fullmatch(r"(control-)?cell-(\d+)", selector):
+            roles = CONTROL_ROLES if match[1] else (*CONTROL_ROLES, "server")
+            cell = int(match[2])
+            if members := [it for it in self._processes if it.role in roles and it.cell == cell]:
+                return members
         selected = [
             process
             for process in self._processes

@@ -2,11 +2,13 @@
 
 #include <list>
 
+#include <fmt/ranges.h>
+
+#include "admin/reply_merge.h"
 #include "admin/snapshot_requests.h"
 #include "client/reservation_codec.h"
 #include "common/quantities.h"
 #include "config/client_config.h"
-#include "rpc/admin_ticket.h"
 #include "rpc/client_messages.h"
 
 namespace buddy {
@@ -19,11 +21,6 @@ constexpr Duration kEpochChangeTimeout = 30s;
 constexpr Duration kDetachPollInterval = 20ms;
 // A primary may not have seen the end of the previous reservation yet, so a request is repeated.
 constexpr Duration kReservationRetryTimeout = 3s;
-
-Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
-  if (reply.error_code() == 0) return reply;
-  return tl::unexpected(Error{static_cast<ErrorCode>(reply.error_code()), reply.error_message()});
-}
 
 // For a failure to reach the primary.
 Error make_unchecked_error(Error error, bool is_rollback) {
@@ -41,57 +38,82 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
                                                           Duration leader_timeout) {
   auto config = load_admin_config(config_path);
   RETURN_IF_ERROR(config);
-  if (config->cells.size() > 1)
-    return make_error(ErrorCode::kFailedPrecondition, "commands support only one cell so far");
   auto loop = create_event_loop();
   RETURN_IF_ERROR(loop);
 
   auto client = std::make_unique<AdminClient>();
   AdminClient& self = *client;
-  self.client_options_ = {.controller_addresses = config->cells.at(kRootCell),
-                          .credential = config->credential};
   self.key_path_ = std::filesystem::absolute(config->key_path).lexically_normal();
   self.leader_timeout_ = leader_timeout;
   self.loop_ = std::move(*loop);
   self.wake_timer_ = self.loop_->create_timer([&self] { self.loop_->stop(); });
-  const auto on_session_started = [&self] {
-    ++self.session_count_;
-    self.send_request();
-  };
-  self.connection_ = connect_controllers(
-      *self.loop_, config->cells.at(kRootCell), config->credential,
-      {on_session_started, [&self](Frame& frame) { self.handle_frame(frame); }});
+  self.admin_ = std::make_unique<ClusterAdmin>(
+      *self.loop_, ClientOptions{.cells = config->cells, .credential = config->credential});
   return client;
 }
 
-Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duration timeout) {
-  if (!request.has_roll_back_volume()) timeout = limit_timeout(timeout);
-  request.set_request_id(loop_->generate_random() | 1);
-  request_ = std::move(request);
-  reply_.reset();
-  send_request();
+template <typename Value, typename Start>
+Result<Value> AdminClient::wait_for_result(Start start) {
+  std::optional<Result<Value>> result;
+  start([&](Result<Value> finished) {
+    result = std::move(finished);
+    loop_->stop();
+  });
+  while (!result) pause(kPollInterval);
+  return std::move(*result);
+}
 
-  const MonotonicTime start_time = loop_->get_time();
-  MonotonicTime last_session_time = start_time;
-  std::optional<Error> error;
-  while (!reply_ && !error) {
-    pause(kPollInterval);
-    const MonotonicTime now = loop_->get_time();
-    if (connection_->has_session()) {
-      last_session_time = now;
-    } else if (now - last_session_time > std::min(leader_timeout_, timeout) ||
-               is_refusal(connection_->get_last_error())) {
-      error = connection_->get_last_error();
+std::vector<CellId> AdminClient::list_cells() {
+  return selected_cell_ ? std::vector{*selected_cell_} : admin_->get_cells().list_cells();
+}
+
+Result<CellId> AdminClient::locate_volume(const std::string& name) {
+  if (selected_cell_ || !has_several_cells()) return selected_cell_.value_or(kRootCell);
+  if (const auto known = volume_cells_.find(name); known != volume_cells_.end())
+    return known->second;
+  return wait_for_result<CellId>([&](auto callback) {
+           admin_->locate_volume(name, {limit_timeout(kReplyTimeout), leader_timeout_}, callback);
+         })
+      .map([&](CellId cell) { return volume_cells_[name] = cell; });
+}
+
+Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duration timeout) {
+  Result<proto::AdminReply> reply = call_available_cells(std::move(request), timeout);
+  if (reply) RETURN_IF_ERROR(check_complete(*reply));
+  return reply;
+}
+
+Result<proto::AdminReply> AdminClient::call_available_cells(proto::AdminRequest request,
+                                                            Duration timeout) {
+  std::optional<CellId> cell = selected_cell_;
+  if (const std::string name = get_subject_volume(request); !name.empty())
+    RETURN_IF_ERROR(locate_volume(name).map([&](CellId found) { cell = found; }));
+  if (request.has_create_volumes()) volume_cells_.clear();
+  if (!request.has_roll_back_volume()) timeout = limit_timeout(timeout);
+  return wait_for_result<proto::AdminReply>([&](auto callback) {
+    admin_->call(std::move(request), {{timeout, leader_timeout_}, cell}, callback);
+  });
+}
+
+Result<> AdminClient::wait_for_cells(
+    const std::function<bool(const proto::CellSummary&)>& has_followed, std::string_view change) {
+  if (!has_several_cells()) return {};
+  proto::AdminRequest request;
+  request.mutable_list_cells();
+  for (const MonotonicTime deadline = loop_->get_time() + leader_timeout_;; pause(kPollInterval)) {
+    const Result<proto::AdminReply> reply = call(request);
+    RETURN_IF_ERROR(reply);
+    std::vector<uint32_t> cells;
+    for (const proto::CellSummary& cell : reply->cell_list().cells()) {
+      if (!cell.is_removed() && !has_followed(cell)) cells.push_back(cell.cell());
     }
-    if (!error && now - start_time > timeout) {
-      error = Error{ErrorCode::kTimeout,
-                    "the leader has not answered within " + format_duration(timeout)};
-    }
+    if (cells.empty()) return {};
+    if (loop_->get_time() < deadline) continue;
+    return make_error(ErrorCode::kTimeout,
+                      "{} is recorded, but has not reached cell {}, where it takes effect once "
+                      "that cell reaches the leader of cell 0",
+                      change, fmt::join(cells, ", "));
   }
-  const bool is_change_sent = std::exchange(request_, {})->has_ticket();
-  if (reply_ || !error) return check_reply(std::move(reply_).value_or(proto::AdminReply()));
-  if (is_change_sent) error->message += "; the request was sent and may still take effect";
-  return tl::unexpected(*error);
 }
 
 std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminRequest request,
@@ -99,7 +121,10 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
   request.set_request_id(loop_->generate_random() | 1);
   std::vector<proto::AdminReply> replies;
   std::list<std::unique_ptr<Channel>> channels;  // Of the controllers that may still reply.
-  for (const std::string& address : client_options_.controller_addresses) {
+  const ClientOptions& options = admin_->get_cells().get_options();
+  const auto cell = options.cells.find(selected_cell_.value_or(kRootCell));
+  if (cell == options.cells.end()) return {};
+  for (const std::string& address : cell->second) {
     const auto channel = channels.emplace(channels.end());
     const auto on_frame = [&, channel](Frame& frame) {
       proto::AdminReply reply;
@@ -107,7 +132,7 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
       replies.push_back(std::move(reply));
       channels.erase(channel);
     };
-    *channel = connect_channel(*loop_, address, client_options_.credential, Service::kController,
+    *channel = connect_channel(*loop_, address, options.credential, Service::kController,
                                {.on_frame = on_frame, .on_closed = [&, channel](const Error&) {
                                   channels.erase(channel);
                                 }});
@@ -119,21 +144,24 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
 }
 
 template <typename Value, typename Start>
-Result<Value> AdminClient::call_primary(Duration timeout, Start start) {
-  client_options_.io_timeout = limit_timeout(timeout);
-  const std::unique_ptr<Client> client = create_client(*loop_, client_options_);
-  std::optional<Result<Value>> result;
-  start(*client, [&](Result<Value> finished) {
-    result = std::move(finished);
-    loop_->stop();
-  });
-  while (!result) pause(kPollInterval);
-  return std::move(*result);
+Result<Value> AdminClient::call_primary(const std::string& name, Duration timeout, Start start) {
+  const Result<CellId> cell = locate_volume(name);
+  RETURN_IF_ERROR(cell);
+  const ClientOptions& options = admin_->get_cells().get_options();
+  auto addresses = find_controllers(options.cells, *cell);
+  RETURN_IF_ERROR(addresses);
+  // The root's referral then shows an outdated file.
+  const std::unique_ptr<Client> client =
+      create_client(*loop_, {.controller_addresses = *addresses,
+                             .cells = *cell == kRootCell ? options.cells : CellAddresses(),
+                             .credential = options.credential,
+                             .io_timeout = limit_timeout(timeout)});
+  return wait_for_result<Value>([&](auto callback) { start(*client, callback); });
 }
 
 Result<proto::AttachmentResult> AdminClient::change_attachments(
     const std::string& name, const proto::AttachmentChange& change, Duration timeout) {
-  return call_primary<proto::AttachmentResult>(timeout, [&](Client& client, auto callback) {
+  return call_primary<proto::AttachmentResult>(name, timeout, [&](Client& client, auto callback) {
     client.change_attachments(name, change, callback);
   });
 }
@@ -141,7 +169,7 @@ Result<proto::AttachmentResult> AdminClient::change_attachments(
 Result<> AdminClient::request_reconnect(const std::string& name) {
   // The primary waits for the clients both before and after the notice.
   return call_primary<void>(
-      kDefaultLeaderTimeout + kClientPresenceTimeout,
+      name, kDefaultLeaderTimeout + kClientPresenceTimeout,
       [&](Client& client, auto callback) { client.request_reconnect(name, callback); });
 }
 
@@ -233,7 +261,7 @@ Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescrip
   const MonotonicTime deadline = loop_->get_time() + limit_timeout(2 * kDetachTimeout) / 2;
   while (true) {
     Result<VolumeReservation> reserved = call_primary<VolumeReservation>(
-        is_forced && is_rollback ? kEpochChangeTimeout : kDefaultLeaderTimeout,
+        name, is_forced && is_rollback ? kEpochChangeTimeout : kDefaultLeaderTimeout,
         [&](Client& client, auto callback) { client.reserve_volume(name, is_forced, callback); });
     if (reserved) return reserved;
     if (reserved.error().code != ErrorCode::kAttachedElsewhere)
@@ -256,23 +284,6 @@ void AdminClient::pause(Duration duration) {
 Duration AdminClient::limit_timeout(Duration timeout) const {
   if (!deadline_) return timeout;
   return std::min(timeout, std::max<Duration>(*deadline_ - loop_->get_time(), kPollInterval));
-}
-
-void AdminClient::send_request() {
-  if (!request_ || !connection_->has_session()) return;
-  connection_->send_to_leader(FrameType::kAdminRequest, *request_);
-}
-
-void AdminClient::handle_frame(const Frame& frame) {
-  proto::AdminReply reply;
-  if (frame.type != FrameType::kAdminReply || !frame.decode_message(reply)) return;
-  if (!request_ || reply.request_id() != request_->request_id()) return;
-  if (reply.has_ticket()) {
-    if (adopt_ticket(*request_, reply)) send_request();
-    return;
-  }
-  reply_ = std::move(reply);
-  loop_->stop();
 }
 
 }  // namespace buddy

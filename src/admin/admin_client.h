@@ -5,14 +5,14 @@
 #include <memory>
 #include <optional>
 
+#include "admin/cluster_admin.h"
 #include "client/client.h"
 #include "rpc/admin.pb.h"
-#include "rpc/controller_connection.h"
 #include "runtime/io_uring_runtime.h"
 
 namespace buddy {
 
-// Sends administrative requests to the leader, one at a time, and blocks for the reply.
+// Sends administrative requests through a ClusterAdmin, one at a time, and blocks for the reply.
 class AdminClient {
  public:
   static constexpr Duration kDefaultLeaderTimeout = 6s;
@@ -26,10 +26,22 @@ class AdminClient {
   // a rollback, whose duration grows with the volume.
   void set_deadline(Duration timeout) { deadline_ = loop_->get_time() + timeout; }
 
-  // Repeats the request in each new session; the controller applies it once. A refusal becomes an
-  // Error.
+  // Sets AdminCallOptions::cell for the later calls.
+  void select_cell(std::optional<CellId> cell) { selected_cell_ = cell; }
+  // The selected cell, or else all.
+  std::vector<CellId> list_cells();
+  bool has_several_cells() { return admin_->get_cells().has_several_cells(); }
+
+  // A refusal becomes an Error, and so does a reply that lacks a cell.
   Result<proto::AdminReply> call(proto::AdminRequest request, Duration timeout = kReplyTimeout);
-  // For a request that needs no leader. Returns the replies that arrive within `timeout`.
+  // Unlike call, also returns a reply with silent_cells.
+  Result<proto::AdminReply> call_available_cells(proto::AdminRequest request,
+                                                 Duration timeout = kReplyTimeout);
+  // Waits until the root reports that each cell has followed its change. `change` words the error.
+  Result<> wait_for_cells(const std::function<bool(const proto::CellSummary&)>& has_followed,
+                          std::string_view change);
+  // For a request that needs no leader, in the selected cell. Returns the replies that arrive
+  // within `timeout`.
   std::vector<proto::AdminReply> call_each_controller(proto::AdminRequest request,
                                                       Duration timeout);
 
@@ -47,35 +59,38 @@ class AdminClient {
 
   // Keeps the connections alive for `duration`.
   void pause(Duration duration);
-  // Increases when the leader or the connection to it changes.
-  uint64_t get_session_count() const { return session_count_; }
+  // Increases when the selected cell's leader or the connection to it changes.
+  uint64_t get_session_count() {
+    return admin_->get_cells().get_session_count(selected_cell_.value_or(kRootCell));
+  }
 
   // `path` is VOLUME@NAME. Without `is_forced`, fails like delete_volume.
   Result<proto::AdminReply> roll_back_volume(const std::string& path, bool is_forced);
 
  private:
-  // Calls start(client, callback) with a new client, and waits for the callback's result.
+  // Calls start(callback), and waits for the callback's result.
   template <typename Value, typename Start>
-  Result<Value> call_primary(Duration timeout, Start start);
+  Result<Value> wait_for_result(Start start);
+  // Likewise with start(client, callback), and a new client of the cell of volume `name`.
+  template <typename Value, typename Start>
+  Result<Value> call_primary(const std::string& name, Duration timeout, Start start);
+  Result<CellId> locate_volume(const std::string& name);
   // Sends a deletion or a rollback of volume `name` with a reservation from its primary.
   Result<proto::AdminReply> call_with_reservation(const std::string& name, bool is_forced,
                                                   proto::AdminRequest request);
   Result<VolumeReservation> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
                                            bool is_forced);
   Duration limit_timeout(Duration timeout) const;
-  void send_request();
-  void handle_frame(const Frame& frame);
 
-  ClientOptions client_options_;
   std::filesystem::path key_path_;
   Duration leader_timeout_{};
   std::optional<MonotonicTime> deadline_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Timer> wake_timer_;
-  std::unique_ptr<ControllerConnection> connection_;
-  uint64_t session_count_ = 0;
-  std::optional<proto::AdminRequest> request_;
-  std::optional<proto::AdminReply> reply_;
+  std::unique_ptr<ClusterAdmin> admin_;
+  std::optional<CellId> selected_cell_;
+  // The steps of one operation stay in the cell where the first one has found the volume.
+  std::map<std::string, CellId> volume_cells_;
 };
 
 }  // namespace buddy

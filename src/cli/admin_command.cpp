@@ -1,5 +1,7 @@
 #include "cli/admin_command.h"
 
+#include <fmt/ranges.h>
+
 #include "admin/admin_json.h"
 #include "command_line/output.h"
 
@@ -10,6 +12,12 @@ Result<> AdminCommand::run(const GlobalOptions& global) {
       [](const std::filesystem::path& path) { return AdminClient::connect(path); });
   RETURN_IF_ERROR(client);
   client_ = std::move(*client);
+  if (const auto cell = get_selected_cell();
+      cell && std::ranges::count(client_->list_cells(), *cell) == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--cell {}: {} has the cells {}", *cell,
+                      global.config_path, fmt::join(client_->list_cells(), ", "));
+  }
+  client_->select_cell(get_selected_cell());
   config_path_ = global.config_path;
   is_json_ = global.is_json;
   return execute();

@@ -10,7 +10,7 @@
 
 namespace buddy {
 
-// A command that sends requests to the leader.
+// A command that sends requests to the leaders.
 class AdminCommand : public Command {
  protected:
   virtual Result<> execute() = 0;
@@ -22,6 +22,13 @@ class AdminCommand : public Command {
   // the refusal, which names the data that is given up, on standard error.
   Result<proto::AdminReply> call_with_force(
       const proto::AdminRequest& request, const std::optional<proto::AdminRequest>& forced_request);
+  // For a command that can be confined to one cell. See AdminCallOptions::cell.
+  void declare_cell_option(OptionList& options, const std::string& description) {
+    options.add("--cell", cell_, description);
+  }
+  std::optional<CellId> get_selected_cell() const {
+    return cell_ ? std::optional(CellId{*cell_}) : std::nullopt;
+  }
   AdminClient& get_client() { return *client_; }
   bool is_json() const { return is_json_; }
   const std::filesystem::path& get_config_path() const { return config_path_; }
@@ -36,6 +43,7 @@ class AdminCommand : public Command {
 
   std::unique_ptr<AdminClient> client_;
   std::filesystem::path config_path_;
+  std::optional<uint32_t> cell_;
   bool is_json_ = false;
   std::string last_progress_line_;
   MonotonicTime last_progress_time_ = std::chrono::steady_clock::now();

@@ -115,7 +115,9 @@ class UpCommand : public ClusterCommand {
                                      {"loops", loop_count_}}) {
       if (value) topology_.assignments.push_back(fmt::format("server.{}={}", key, *value));
     }
-    if (!topology_.assignments.empty() && LocalCluster::open(directory_)) {
+    const Result<LocalCluster> existing = LocalCluster::open(directory_);
+    is_cell_added_ = existing && topology_.cell_count > existing->get_topology().cell_count;
+    if (!topology_.assignments.empty() && existing) {
       fmt::print(stderr,
                  "warning: --capacity, --cache, --loops and --set apply only to a new cluster; "
                  "edit {}/topology.toml instead\n",
@@ -138,7 +140,7 @@ class UpCommand : public ClusterCommand {
     auto started = cluster.start(is_start_skipped_ ? LocalCluster::ProcessList()
                                                    : cluster.get_all_processes());
     const Result<> result = started.and_then([&](const auto& processes) {
-      return is_start_skipped_ ? Result<>() : wait_until_ready(cluster, processes, timeout_);
+      return is_start_skipped_ ? Result<>() : finish_start(cluster, processes);
     });
     if (!result) {
       return make_error(result.error().code, "{} (`buddy cluster down --dir {}` stops the rest)",
@@ -146,6 +148,21 @@ class UpCommand : public ClusterCommand {
     }
     print_summary(cluster, started->size(), global);
     return {};
+  }
+
+  // A controller reads the list of cells only when it starts.
+  Result<> finish_start(const LocalCluster& cluster,
+                        const LocalCluster::ProcessList& started) const {
+    LocalCluster::ProcessList outdated = cluster.get_topology().get_processes(Role::kController);
+    std::erase_if(outdated, [&](const auto* process) {
+      return !is_cell_added_ || std::ranges::count(started, process) > 0;
+    });
+    if (!outdated.empty()) {
+      const auto report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+      RETURN_IF_ERROR(
+          restart_in_turn(cluster, outdated, {.timeout = timeout_, .report_progress = report}));
+    }
+    return wait_until_ready(cluster, started, timeout_);
   }
 
   static void print_summary(const LocalCluster& cluster, size_t started_count,
@@ -178,6 +195,7 @@ class UpCommand : public ClusterCommand {
   std::optional<uint64_t> cache_bytes_;
   std::optional<uint64_t> loop_count_;
   bool is_start_skipped_ = false;
+  bool is_cell_added_ = false;
   Duration timeout_ = 2min;
 };
 

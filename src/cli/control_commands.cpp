@@ -3,6 +3,7 @@
 #include <set>
 #include <sstream>
 
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_command.h"
@@ -20,14 +21,19 @@ constexpr int kMaxAttemptCount = 5;
 // A running server registers and reports its copies within this time.
 constexpr Duration kReportTimeout = 10s;
 constexpr Duration kRetryInterval = 500ms;
+constexpr const char* kRestoredCellDescription = "The restored cell, if the cluster has several";
+
+// Each cell is restored by itself.
+Result<> check_one_cell(AdminClient& client) {
+  if (client.list_cells().size() == 1) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the cluster has {} cells: pass --cell with the one that is being restored",
+                    client.list_cells().size());
+}
 
 // A transfer is valid only within one session, so it starts again when the leader changes.
 class TransferCommand : public AdminCommand {
  protected:
-  void declare_options(OptionList& options) override {
-    options.add("FILE", path_, "The backup file").set_required();
-  }
-
   // Transfers the chunk at `offset_bytes`, and returns the next offset, or nothing after the last.
   virtual Result<std::optional<uint64_t>> transfer_chunk(uint64_t offset_bytes) = 0;
 
@@ -60,17 +66,56 @@ class TransferCommand : public AdminCommand {
 };
 
 class BackupCommand : public TransferCommand {
+  void declare_options(OptionList& options) override {
+    options
+        .add("FILE", path_, "The backup file, or for several cells a directory with one for each")
+        .set_required();
+    declare_cell_option(options, "Only this cell, into FILE");
+  }
+
   Result<> execute() override {
-    // replace_file would create it, and so hide a mistyped path or a missing mount.
-    const std::filesystem::path directory = std::filesystem::path(path_).parent_path();
-    if (std::error_code ignored; !directory.empty() && !is_directory(directory, ignored)) {
-      return make_error(ErrorCode::kNotFound, "{} is not a directory", directory.string());
-    }
-    RETURN_IF_ERROR(transfer_all());
-    RETURN_IF_ERROR(check_same_cluster());
-    RETURN_IF_ERROR(replace_file(path_, backup_, /*is_durable=*/true));
+    if (get_client().list_cells().size() > 1) return write_all_cells();
+    RETURN_IF_ERROR(write_backup());
     print_result("Wrote");
     return {};
+  }
+
+  // The files need no common instant, so a silent cell does not keep the others from theirs.
+  Result<> write_all_cells() {
+    const std::filesystem::path directory = (std::filesystem::path(path_) / "").parent_path();
+    RETURN_IF_ERROR(check_directory(directory.parent_path()));
+    if (std::error_code ignored; exists(directory, ignored))
+      RETURN_IF_ERROR(check_directory(directory));
+    RETURN_IF_ERROR(create_private_directory(directory));
+    auto files = nlohmann::ordered_json::array();
+    std::vector<std::string> failures;
+    for (const CellId cell : get_client().list_cells()) {
+      get_client().select_cell(cell);
+      path_ = directory / fmt::format("cell-{}.backup", cell);
+      if (const Result<> result = write_backup(); !result) {
+        failures.push_back(fmt::format("{} is not written: {}", path_, result.error().message));
+        continue;
+      }
+      files.push_back(
+          {{"cell", to_integer(cell)}, {"file", path_}, {"size_bytes", backup_.size()}});
+      if (!is_json()) print_result("Wrote");
+    }
+    if (is_json()) print_json({{"directory", directory.string()}, {"files", files}});
+    if (failures.empty()) return {};
+    return make_error(ErrorCode::kUnavailable, "{}", fmt::join(failures, "; "));
+  }
+
+  // replace_file would create it, and so hide a mistyped path or a missing mount.
+  static Result<> check_directory(const std::filesystem::path& directory) {
+    if (std::error_code ignored; directory.empty() || is_directory(directory, ignored)) return {};
+    return make_error(ErrorCode::kNotFound, "{} is not a directory", directory.string());
+  }
+
+  Result<> write_backup() {
+    RETURN_IF_ERROR(check_directory(std::filesystem::path(path_).parent_path()));
+    RETURN_IF_ERROR(transfer_all());
+    RETURN_IF_ERROR(check_same_cluster());
+    return replace_file(path_, backup_, /*is_durable=*/true);
   }
 
   // Controllers that have lost their log create a new cluster, and the file is then the only record
@@ -106,13 +151,22 @@ class BackupCommand : public TransferCommand {
 };
 
 class RestoreCommand : public TransferCommand {
+  void declare_options(OptionList& options) override {
+    options.add("FILE", path_, "The backup file").set_required();
+    declare_cell_option(options, kRestoredCellDescription);
+  }
+
   Result<> execute() override {
+    RETURN_IF_ERROR(check_one_cell(get_client()));
     RETURN_IF_ERROR(
         read_file(path_).map([&](std::string content) { backup_ = std::move(content); }));
     RETURN_IF_ERROR(transfer_all());
     print_result("Restored");
     if (!is_json())
-      fmt::print("When every server is up or removed, run `buddy control confirm`.\n");
+      fmt::print("When every server is up or removed, run `buddy control confirm{}`.\n",
+                 get_selected_cell() ? fmt::format(" --cell {}", *get_selected_cell()) : "");
+    // The other cells get the revocations from the root.
+    if (get_selected_cell().value_or(kRootCell) != kRootCell) return {};
     fmt::print(stderr,
                "warning: the restore has undone the revocations of keys since the backup, except "
                "for those that a running server still knows: check `buddy key list`\n");
@@ -160,9 +214,11 @@ class ConfirmRestoreCommand : public ConfirmationCommand {
     options.add("--lost", lost_names_,
                 "A server of the inventory that is permanently lost or retired. Gives up the "
                 "writes that only it has");
+    declare_cell_option(options, kRestoredCellDescription);
   }
 
   Result<> execute() override {
+    RETURN_IF_ERROR(check_one_cell(get_client()));
     Result<std::set<std::string>> names = read_inventory();
     RETURN_IF_ERROR(names);
     RETURN_IF_ERROR(check_inventory_is_current(*names));
@@ -179,12 +235,28 @@ class ConfirmRestoreCommand : public ConfirmationCommand {
     if (inventory_path_.empty()) inventory_path_ = get_config_path().parent_path() / kInventoryFile;
     const Result<std::string> text = read_file(inventory_path_);
     if (!text) return make_inventory_error(text.error().message);
-    std::set<std::string> names;
+    std::vector<std::pair<std::string, std::string>> servers;  // With the cell's word.
     std::istringstream stream(*text);
-    for (std::string name; stream >> name;) {
-      if (const Result<> is_valid = validate_name("server name", name); !is_valid)
+    for (std::string word; stream >> word;) {
+      if (word.starts_with(kInventoryCellPrefix) && !servers.empty()) {
+        servers.back().second = word;
+      } else if (const Result<> is_valid = validate_name("server name", word); !is_valid) {
         return make_inventory_error(inventory_path_ + ": " + is_valid.error().message);
-      names.insert(name);
+      } else {
+        servers.emplace_back(word, format_inventory_cell(kRootCell));
+      }
+    }
+    std::set<std::string> cell_words;
+    for (uint32_t cell = 0; cell < kMaxCellCount; ++cell)
+      cell_words.insert(format_inventory_cell(CellId{cell}));
+    std::set<std::string> names;
+    for (const auto& [name, cell_word] : servers) {
+      if (!cell_words.contains(cell_word)) {
+        return make_inventory_error(
+            fmt::format("{}: {} is not a cell", inventory_path_, quote_text(cell_word)));
+      }
+      if (cell_word == format_inventory_cell(get_selected_cell().value_or(kRootCell)))
+        names.insert(name);
     }
     return names;
   }
@@ -219,6 +291,7 @@ class ConfirmNamesCommand : public ConfirmationCommand {
                 "A volume that was not deleted after the backup. Otherwise its name can open the "
                 "deleted volume in place of a later one");
     options.add_flag("--all", is_all_, "Every volume that `volume list` shows now");
+    declare_cell_option(options, kRestoredCellDescription);
   }
 
   Result<> check_arguments() const override {
@@ -228,6 +301,7 @@ class ConfirmNamesCommand : public ConfirmationCommand {
   }
 
   Result<> execute() override {
+    RETURN_IF_ERROR(check_one_cell(get_client()));
     proto::AdminRequest request;
     proto::NameSelection& selection = *request.mutable_confirm_restore()->mutable_names();
     selection.mutable_names()->Assign(names_.begin(), names_.end());

@@ -92,7 +92,7 @@ class KeyListCommand : public AdminCommand {
                       key["state"], key["connection_count"].dump(), key["serial"]});
     }
     is_json() ? print_json(keys) : print_table(rows);
-    return {};
+    return inventory->completeness;
   }
 };
 
@@ -130,13 +130,14 @@ class KeyRevokeCommand : public AdminCommand {
                  get_role_name(revoked.role));
     }
     warn_of_absent_servers();
-    return {};
+    return get_client().wait_for_cells(&proto::CellSummary::has_revocations, "the revocation");
   }
 
   void warn_of_absent_servers() {
     proto::AdminRequest request;
     request.mutable_list_servers();
-    const proto::AdminReply reply = call(request).value_or(proto::AdminReply());
+    const proto::AdminReply reply =
+        get_client().call_available_cells(request).value_or(proto::AdminReply());
     std::vector<std::string> names;
     for (const proto::ServerSummary& server : reply.server_list().servers()) {
       if ((server.state() == "down" || server.state() == "disconnected") && server.name() != name_)

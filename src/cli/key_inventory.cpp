@@ -2,6 +2,7 @@
 
 #include <google/protobuf/text_format.h>
 
+#include "admin/reply_merge.h"
 #include "cli/cluster/key_directory.h"
 #include "rpc/key_file.h"
 #include "runtime/file_system.h"
@@ -66,12 +67,13 @@ Result<> store_key_record(const AdminClient& client, const proto::KeyRecord& rec
 Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& request) {
   proto::AdminRequest admin_request;
   *admin_request.mutable_list_keys() = request;
-  const Result<proto::AdminReply> reply = client.call(admin_request);
+  const Result<proto::AdminReply> reply = client.call_available_cells(admin_request);
   RETURN_IF_ERROR(reply);
   const Result<Key> issuer = load_key(client.get_key_path(), Right::kAdminister);
   RETURN_IF_ERROR(issuer);
 
   KeyInventory inventory;
+  inventory.completeness = check_complete_list(*reply);
   inventory.table.merge(reply->key_report().records());
   for (const proto::KeyRecord& record : reply->key_report().records().keys()) {
     add_record(inventory, record);

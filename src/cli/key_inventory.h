@@ -25,6 +25,7 @@ struct KeyInventory {
   // By name and serial.
   std::map<std::pair<std::string, uint64_t>, Entry> entries;
   // Why files in the key directory are not among the entries.
+  Result<> completeness;  // Fails if a cell has not listed its connections.
   std::vector<std::string> file_errors;
 };
 

@@ -51,6 +51,7 @@ class KeyRotateCommand : public AdminCommand {
     RETURN_IF_ERROR(issuer);
     Result<KeyInventory> inventory = collect_keys(get_client());
     RETURN_IF_ERROR(inventory);
+    RETURN_IF_ERROR(inventory->completeness);
     for (const std::string& error : inventory->file_errors) {
       fmt::print(stderr, "warning: this file is not renewed: {}\n", error);
     }
@@ -66,6 +67,8 @@ class KeyRotateCommand : public AdminCommand {
       request.mutable_change_keys()->set_retire_cluster_key_id(to_integer(old_id));
       RETURN_IF_ERROR(call(request));
     }
+    RETURN_IF_ERROR(get_client().wait_for_cells(&proto::CellSummary::has_revocations,
+                                                "the retirement of the old cluster key"));
     issuer->secrets.erase(issuer->secrets.begin());
     RETURN_IF_ERROR(write_keys(*issuer, *inventory));
     RETURN_IF_ERROR(replace_key(path, *issuer));

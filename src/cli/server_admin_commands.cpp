@@ -2,6 +2,7 @@
 
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
+#include "admin/reply_merge.h"
 #include "cli/admin_command.h"
 #include "command_line/output.h"
 
@@ -11,9 +12,10 @@ namespace {
 // A drain that makes no progress for this many polls reports what a volume waits for.
 constexpr uint64_t kPollsPerExplanation = 12;
 
-void print_servers(const proto::ServerList& list) {
+void print_servers(const proto::ServerList& list, bool has_cells) {
   std::vector<TableRow> rows = {{"NAME", "ZONE", "RACK", "STATE", "MODE", "COPIES", "PRIMARIES",
                                  "USED", "RESERVED", "CAPACITY", "VERSION"}};
+  if (has_cells) rows.back().emplace_back("CELL");
   for (const proto::ServerSummary& server : list.servers()) {
     std::string state = server.state();
     if (state == "down" || state == "disconnected")
@@ -24,17 +26,23 @@ void print_servers(const proto::ServerList& list) {
                     format_size(server.used_bytes()), format_size(server.reserved_bytes()),
                     format_size(server.capacity_bytes()),
                     server.has_version() ? server.version() : "unknown"});
+    if (has_cells) rows.back().push_back(std::to_string(server.cell()));
   }
   print_table(rows);
 }
 
 class ListCommand : public AdminCommand {
+  void declare_options(OptionList& options) override {
+    declare_cell_option(options, "Only servers of this cell");
+  }
+
   Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_list_servers();
-    return call(request).map([&](const proto::AdminReply& reply) {
+    return get_client().call_available_cells(request).and_then([&](const proto::AdminReply& reply) {
       is_json() ? print_json(convert_to_json(reply.server_list())["servers"])
-                : print_servers(reply.server_list());
+                : print_servers(reply.server_list(), get_client().has_several_cells());
+      return check_complete_list(reply);
     });
   }
 };
@@ -62,10 +70,14 @@ class ModeCommand : public AdminCommand {
     std::optional<proto::AdminRequest> forced_request;
     if (is_forced_) forced_request.emplace(request).mutable_set_server_mode()->set_is_forced(true);
     auto reply = call_with_force(request, forced_request);
-    if (reply && mode_ == proto::MODE_DRAINING && !is_wait_skipped_) reply = wait_until_drained();
+    RETURN_IF_ERROR(reply);
+    for (const proto::ServerSummary& server : reply->server_list().servers())
+      get_client().select_cell(CellId{server.cell()});
+    if (mode_ == proto::MODE_DRAINING && !is_wait_skipped_) reply = wait_until_drained();
     RETURN_IF_ERROR(reply);
     const proto::ServerList& list = reply->server_list();
-    if (list.servers().empty() || !print_if_json(list.servers(0))) print_servers(list);
+    if (list.servers().empty() || !print_if_json(list.servers(0)))
+      print_servers(list, get_client().has_several_cells());
     return {};
   }
 

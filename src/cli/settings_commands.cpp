@@ -1,6 +1,7 @@
 // buddy budget and buddy settings, which both edit the cluster-wide settings.
 
 #include "admin/cluster_settings.h"
+#include "admin/reply_merge.h"
 #include "cli/admin_command.h"
 #include "command_line/output.h"
 
@@ -20,15 +21,15 @@ class BudgetShowCommand : public AdminCommand {
   Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_get_budget();
-    auto reply = call(request);
+    auto reply = get_client().call_available_cells(request);
     RETURN_IF_ERROR(reply);
     const proto::BudgetStatus& budget = reply->budget();
-    if (print_if_json(budget)) return {};
+    if (print_if_json(budget)) return check_complete_list(*reply);
     print_table({{"SCOPE", "BUDGET", "USED", "LEASED", "BUSIEST"},
                  format_budget_row("server", budget.server_bytes_per_second(), budget.servers()),
                  format_budget_row("rack", budget.rack_bytes_per_second(), budget.racks()),
                  format_budget_row("zone", budget.zone_bytes_per_second(), budget.zones())});
-    return {};
+    return check_complete_list(*reply);
   }
 };
 
@@ -54,6 +55,7 @@ class BudgetSetCommand : public BudgetShowCommand {
     if (rack_rate_) changes.set_rack_bytes_per_second(*rack_rate_);
     if (zone_rate_) changes.set_zone_bytes_per_second(*zone_rate_);
     RETURN_IF_ERROR(call(request));
+    RETURN_IF_ERROR(get_client().wait_for_cells(&proto::CellSummary::has_settings, "the budget"));
     return BudgetShowCommand::execute();
   }
 
@@ -71,6 +73,8 @@ class SettingsShowCommand : public AdminCommand {
     *request.mutable_update_settings() = changes;
     auto reply = call(request);
     RETURN_IF_ERROR(reply);
+    if (changes.ByteSizeLong() > 0)
+      RETURN_IF_ERROR(get_client().wait_for_cells(&proto::CellSummary::has_settings, "the change"));
     if (print_if_json(reply->settings())) return {};
     std::vector<TableRow> rows = {{"KEY", "VALUE"}};
     for (auto& [key, value] : format_settings(reply->settings())) rows.push_back({key, value});

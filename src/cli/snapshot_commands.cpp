@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/admin_json.h"
+#include "admin/reply_merge.h"
 #include "admin/snapshot_requests.h"
 #include "cli/admin_command.h"
 #include "cli/volume_size.h"
@@ -107,9 +108,11 @@ class ListCommand : public AdminCommand {
     std::vector<proto::VolumeDescription> volumes;
     proto::AdminRequest request;
     proto::ListVolumes& query = *request.mutable_list_volumes();
+    Result<> completeness;
     do {
-      const auto reply = call(request);
+      const auto reply = get_client().call_available_cells(request);
       RETURN_IF_ERROR(reply);
+      if (completeness) completeness = check_complete_list(*reply);
       for (const auto& volume : reply->volume_page().volumes()) {
         if (volume.snapshot_reserved_bytes() > 0) volumes.push_back(volume);
       }
@@ -133,7 +136,7 @@ class ListCommand : public AdminCommand {
                       volume.buddy()});
     }
     is_json() ? print_json(entries) : print_table(rows);
-    return {};
+    return completeness;
   }
 
   Result<> print_snapshots() {

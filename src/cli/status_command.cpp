@@ -1,4 +1,5 @@
 #include <array>
+#include <map>
 #include <set>
 
 #include <fmt/ranges.h>
@@ -12,8 +13,8 @@ namespace {
 
 // With these findings the volume counts can be incomplete, or a restart can stop volumes or
 // failovers. "starting" hides the other findings.
-constexpr std::array<std::string_view, 4> kAwaitedFindingCodes = {
-    "starting", "no_cluster", "log_rolled_back", "restore_unconfirmed"};
+constexpr std::array<std::string_view, 5> kAwaitedFindingCodes = {
+    "cell_unknown", "starting", "no_cluster", "log_rolled_back", "restore_unconfirmed"};
 // Exceeds the leader's longest poll of the etcd members. A shorter --wait is extended to it.
 constexpr Duration kControlStateTimeout = 15s;
 
@@ -97,6 +98,8 @@ void print_summary(const proto::ClusterStatus& status) {
                               format_rate(budget.server_bytes_per_second()),
                               format_rate(budget.rack_bytes_per_second()),
                               format_rate(budget.zone_bytes_per_second()))}};
+  if (!status.cells().empty())
+    std::erase_if(rows, [](const TableRow& row) { return row[0] == "Leader:"; });
   if (volumes.degraded() + volumes.unavailable() > 0) {
     rows.push_back({"Time to heal:", format_time_to_heal(status.recopy())});
   }
@@ -109,6 +112,26 @@ void print_zones(const proto::GroupSummary& fleet) {
     rows.push_back({zone.name(), fmt::format("{}/{}", zone.up_server_count(), zone.server_count()),
                     format_size(zone.capacity_bytes()), format_size(zone.reserved_bytes()),
                     format_size(zone.used_bytes()), format_size(zone.free_bytes())});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_cells(const proto::ClusterStatus& status) {
+  if (status.cells().empty()) return;
+  std::vector<TableRow> rows = {
+      {"CELL", "VERDICT", "UP", "HEALTHY", "DEGRADED", "UNAVAILABLE", "FREE", "LEADER"}};
+  for (const proto::CellStatus& cell : status.cells()) {
+    const proto::VolumeCounts& volumes = cell.volumes();
+    TableRow& row = rows.emplace_back(
+        TableRow{std::to_string(cell.cell()), format_enum_name(proto::Verdict_Name(cell.verdict())),
+                 fmt::format("{}/{}", cell.up_server_count(), cell.server_count()),
+                 std::to_string(volumes.healthy()), std::to_string(volumes.degraded()),
+                 std::to_string(volumes.unavailable()), format_size(cell.free_bytes()),
+                 fmt::format("{} (term {})", cell.leader(), cell.term())});
+    if (cell.is_known()) continue;
+    std::fill(row.begin() + 1, row.end(), "");
+    row[1] = "unknown";
   }
   fmt::print("\n");
   print_table(rows);
@@ -146,12 +169,15 @@ std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status,
 void add_control_plane_reasons(const proto::ClusterStatus& status,
                                std::vector<std::string>& reasons) {
   for (const auto& [role, plural] : kControlRoles) {
-    if (std::ranges::count(status.processes(), role, &proto::ProcessStatus::role) == 0)
-      reasons.push_back(fmt::format("the leader has not polled the {}", plural));
+    std::set<uint32_t> polled_cells;
     std::vector<std::string> names;
     for (const proto::ProcessStatus& process : status.processes()) {
-      if (process.role() == role && process.state() != "up") names.push_back(process.name());
+      if (process.role() != role) continue;
+      polled_cells.insert(process.cell());
+      if (process.state() != "up") names.push_back(process.name());
     }
+    if (std::cmp_less(polled_cells.size(), std::max(status.cells_size(), 1)))
+      reasons.push_back(fmt::format("the leader has not polled the {}", plural));
     if (!names.empty())
       reasons.push_back(fmt::format("unhealthy {} ({})", plural, fmt::join(names, ", ")));
   }
@@ -172,13 +198,14 @@ std::string_view describe_unconfirmed_state(const proto::ClusterStatus& status, 
   // A process that failed just before this command is still listed as up.
   if (get_control_state_age(status) > elapsed)
     return "the leader has not heard the control processes since this command began";
-  std::set<std::pair<uint32_t, uint32_t>> peer_counts;
+  std::map<uint32_t, std::pair<uint32_t, uint32_t>> peer_counts;  // By cell.
   for (const proto::ProcessStatus& process : status.processes()) {
-    if (process.role() == "controller")
-      peer_counts.emplace(process.reachable_disk_count(), process.reachable_gateway_count());
+    const std::pair counts(process.reachable_disk_count(), process.reachable_gateway_count());
+    if (process.role() == "controller" &&
+        peer_counts.emplace(process.cell(), counts).first->second != counts)
+      return "the controllers hear different numbers of disks or gateways";
   }
-  return peer_counts.size() > 1 ? "the controllers hear different numbers of disks or gateways"
-                                : "";
+  return "";
 }
 
 class StatusCommand : public AdminCommand {
@@ -189,6 +216,7 @@ class StatusCommand : public AdminCommand {
     options.add_flag(
         "--volumes-only", is_volumes_only_,
         "With --wait: ignore etcd members, controllers and zones, as while a zone is down");
+    declare_cell_option(options, "Only this cell");
   }
 
   Result<> execute() override {
@@ -228,6 +256,7 @@ class StatusCommand : public AdminCommand {
     print_verdict(status);
     print_summary(status);
     print_zones(status.fleet());
+    print_cells(status);
     print_reasons(status);
   }
 

@@ -50,10 +50,15 @@ class FinalizeCommand : public AdminCommand {
     request.mutable_finalize_upgrade();
     std::optional<proto::AdminRequest> forced_request;
     if (is_forced_) forced_request.emplace().mutable_finalize_upgrade()->set_is_forced(true);
-    return call_with_force(request, forced_request).map([&](const proto::AdminReply& reply) {
-      if (!print_if_json(reply.upgrade_status()))
-        fmt::print("The cluster version is {}.\n", reply.upgrade_status().cluster_version());
-    });
+    const Result<proto::AdminReply> reply = call_with_force(request, forced_request);
+    RETURN_IF_ERROR(reply);
+    const uint32_t version = reply->upgrade_status().cluster_version();
+    RETURN_IF_ERROR(get_client().wait_for_cells(
+        [&](const proto::CellSummary& cell) { return cell.cluster_version() >= version; },
+        fmt::format("version {}", version)));
+    if (!print_if_json(reply->upgrade_status()))
+      fmt::print("The cluster version is {}.\n", version);
+    return {};
   }
 
   bool is_forced_ = false;

@@ -5,6 +5,7 @@
 
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
+#include "admin/reply_merge.h"
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
 #include "cli/name_option.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr uint64_t kCreateBatchSize = 10'000;
 // `volume show` must stay quick while the primary is unreachable.
 constexpr Duration kInspectionTimeout = 500ms;
+constexpr const char* kVolumeCellDescription =
+    "The volume's cell, if a restored cell has an earlier volume of the same name";
 
 std::string format_state(proto::VolumeState state) {
   return format_enum_name(proto::VolumeState_Name(state));
@@ -49,7 +52,7 @@ void print_copies(const proto::VolumeDescription& volume) {
   print_table(rows);
 }
 
-void print_volume(const proto::VolumeDescription& volume,
+void print_volume(const proto::VolumeDescription& volume, bool has_cells,
                   const std::vector<TableRow>& attachment_rows = {}) {
   std::vector<TableRow> rows = {
       {"Name:", volume.name()},
@@ -61,6 +64,7 @@ void print_volume(const proto::VolumeDescription& volume,
       {"Retained:", format_retained(volume)},
       {"Epoch:", std::to_string(volume.epoch())},
       {"Limits:", format_limits(volume.limits())}};
+  if (has_cells) rows.push_back({"Cell:", std::to_string(volume.cell())});
   rows.insert(rows.end(), attachment_rows.begin(), attachment_rows.end());
   std::ranges::move(format_usage_rows(volume), std::back_inserter(rows));
   if (!volume.snapshots().empty()) {
@@ -108,7 +112,8 @@ class VolumeCommand : public AdminCommand {
 
   Result<> call_and_print(const proto::AdminRequest& request) {
     return call(request).map([&](const proto::AdminReply& reply) {
-      if (!print_if_json(reply.volume())) print_volume(reply.volume());
+      if (!print_if_json(reply.volume()))
+        print_volume(reply.volume(), get_client().has_several_cells());
     });
   }
 
@@ -144,6 +149,7 @@ class CreateCommand : public VolumeCommand {
         .set_required();
     options.add("--count", count_, "Create NAME0 to NAME<count - 1> instead of NAME");
     options.add("--zone", zone_, "Preferred zone of the primary");
+    declare_cell_option(options, "The cell [default: by free space and load]");
     declare_limits(options);
   }
 
@@ -212,9 +218,11 @@ class ListCommand : public AdminCommand {
     options.add("--name", name_part_, "Only volumes whose name contains this");
     add_name_option(options, "--gateway", gateway_,
                     "Only volumes with an attachment at this gateway");
+    declare_cell_option(options, "Only volumes of this cell");
   }
 
   Result<> execute() override {
+    if (get_client().has_several_cells()) rows_[0].insert(rows_[0].begin() + 1, "CELL");
     Result<uint64_t> unreported_count = list_volumes();
     // A new leader learns the attachments from the servers' next reports.
     for (Duration wait{}; unreported_count.value_or(0) > 0 && wait < 2 * kReportInterval;
@@ -224,6 +232,7 @@ class ListCommand : public AdminCommand {
     }
     RETURN_IF_ERROR(unreported_count);
     is_json() ? print_json(entries_) : print_table(rows_);
+    RETURN_IF_ERROR(completeness_);
     if (*unreported_count == 0) return {};
     return make_error(ErrorCode::kUnavailable,
                       "the list may be incomplete, because no primary has reported the attachments "
@@ -235,6 +244,7 @@ class ListCommand : public AdminCommand {
   Result<uint64_t> list_volumes() {
     entries_.clear();
     rows_.resize(1);
+    completeness_ = {};
     uint64_t unreported_count = 0;
     proto::AdminRequest request;
     proto::ListVolumes& query = *request.mutable_list_volumes();
@@ -243,8 +253,9 @@ class ListCommand : public AdminCommand {
     query.set_gateway(gateway_);
     if (state_) query.set_state(*state_);
     do {
-      auto reply = call(request);
+      auto reply = get_client().call_available_cells(request);
       RETURN_IF_ERROR(reply);
+      if (completeness_) completeness_ = check_complete_list(*reply);
       for (const auto& volume : reply->volume_page().volumes()) {
         // The leader's filter ignores case.
         if (volume.name().find(name_part_) != std::string::npos) add_volume(volume);
@@ -260,6 +271,8 @@ class ListCommand : public AdminCommand {
       rows_.push_back({volume.name(), format_size(volume.size_bytes()),
                        format_state(volume.state()), volume.primary(), volume.buddy(),
                        format_retained(volume), volume.reason()});
+      if (get_client().has_several_cells())
+        rows_.back().insert(rows_.back().begin() + 1, std::to_string(volume.cell()));
       return;
     }
     auto& entry = entries_.emplace_back(convert_to_json(volume));
@@ -275,12 +288,18 @@ class ListCommand : public AdminCommand {
   std::string server_;
   std::string name_part_;
   std::string gateway_;
+  Result<> completeness_;
   nlohmann::ordered_json entries_ = nlohmann::ordered_json::array();
   std::vector<TableRow> rows_ = {
       {"NAME", "SIZE", "STATE", "PRIMARY", "BUDDY", "RETAINED", "REASON"}};
 };
 
 class ShowCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    declare_cell_option(options, kVolumeCellDescription);
+  }
+
   Result<> execute() override {
     const auto reply = call(make_show_request());
     RETURN_IF_ERROR(reply);
@@ -295,7 +314,7 @@ class ShowCommand : public VolumeCommand {
     }
     const proto::AttachmentTable* table = result ? &result->table() : nullptr;
     if (!is_json()) {
-      print_volume(volume, summarize_attachments(table));
+      print_volume(volume, get_client().has_several_cells(), summarize_attachments(table));
       if (table != nullptr) print_attachments(*table);
       return {};
     }
@@ -329,7 +348,8 @@ class ResizeCommand : public VolumeCommand {
     request.mutable_resize_volume()->set_is_relative(is_relative_);
     const auto reply = call(request);
     RETURN_IF_ERROR(reply);
-    if (!print_if_json(reply->volume())) print_volume(reply->volume());
+    if (!print_if_json(reply->volume()))
+      print_volume(reply->volume(), get_client().has_several_cells());
     if (!should_reconnect_) return {};
     const auto status = get_client().request_reconnect(name_);
     if (status) return {};
@@ -372,6 +392,7 @@ class ConfirmCommand : public VolumeCommand {
         "--force", is_forced_,
         "After a restore, accept the latest reported configuration, and discard the "
         "writes of any later one. Delete a diverged copy, with the lost writes that it holds");
+    declare_cell_option(options, kVolumeCellDescription);
   }
 
   Result<> execute() override {
@@ -393,6 +414,7 @@ class DeleteCommand : public VolumeCommand {
     options.add_flag("--force", is_forced_,
                      "Also if the volume is attached or unavailable, and with its snapshots if a "
                      "restore has not confirmed it");
+    declare_cell_option(options, kVolumeCellDescription);
   }
 
   Result<> execute() override {

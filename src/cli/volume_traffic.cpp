@@ -6,6 +6,7 @@
 
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
+#include "admin/reply_merge.h"
 #include "cli/admin_command.h"
 
 namespace buddy {
@@ -50,6 +51,7 @@ class TopCommand : public AdminCommand {
                          return format_enum_name(proto::TrafficOrder_Name(order));
                        });
     options.add("--count", count_, "How many volumes to list, at most 10000");
+    declare_cell_option(options, "Only volumes of this cell");
   }
 
   Result<> check_arguments() const override {
@@ -62,9 +64,10 @@ class TopCommand : public AdminCommand {
     proto::AdminRequest request;
     request.mutable_top_volumes()->set_order(order_);
     request.mutable_top_volumes()->set_limit(count_);
-    return call(request).map([&](const proto::AdminReply& reply) {
+    return get_client().call_available_cells(request).and_then([&](const proto::AdminReply& reply) {
       is_json() ? print_json(convert_to_json(reply.volume_page())["volumes"])
                 : print_volumes(reply.volume_page());
+      return check_complete_list(reply);
     });
   }
 

@@ -50,9 +50,10 @@ Result<RouteDirectory*> CellRoutes::use_cell(CellId cell) {
       }
       options_.cells.merge(*current_cells);
     }
-    if (!options_.cells.contains(cell)) return tl::unexpected(make_unlisted_cell_error(cell));
+    const auto addresses = find_controllers(options_.cells, cell);
+    if (!addresses) return tl::unexpected(addresses.error());
     ClientOptions options = options_;
-    options.controller_addresses = options_.cells.at(cell);
+    options.controller_addresses = *addresses;
     cells_[cell].directory = std::make_unique<RouteDirectory>(runtime_, options, handlers_);
     if (!close_timer_->is_started()) close_timer_->start(kIdleTimeout);
   }

@@ -36,7 +36,10 @@ CellAddresses read_cells(ConfigTable& table) {
                                          "cell 0",
                                          cell));
     }
-    read_controllers(entry, cell);
+    bool is_removed = false;
+    entry.read("removed", is_removed);
+    cells.try_emplace(cell);
+    if (!is_removed) read_controllers(entry, cell);
   }
   return cells;
 }

@@ -25,7 +25,8 @@ Result<> run_controller(const ControllerConfig& config) {
   PrefaultedHeap heap(**loop, [&] { return (*controller)->get_state().volumes.size(); });
   Result<std::unique_ptr<Listener>> dashboard;
   if (!config.dashboard_address.empty()) {
-    dashboard = start_dashboard(**loop, config.dashboard_address, config.options, **controller);
+    dashboard = start_dashboard(**loop, config.dashboard_address, config.options, **controller,
+                                config.cells);
   }
   RETURN_IF_ERROR(dashboard);
   // Every decision is in the log, so there is nothing to hand over.

@@ -96,8 +96,9 @@ std::string select_gateway_address(const std::vector<std::string>& listen_addres
 
 CellId read_own_cell(ConfigTable& table, const ClientConfig& cluster) {
   const CellId cell = read_cell(table, "cell");
-  if (cluster.cells.contains(cell)) return cell;
-  table.reject("cell", fmt::format("no [[cluster.cell]] has the number {}", cell));
+  const auto controllers = find_controllers(cluster.cells, cell);
+  if (controllers) return cell;
+  if (cell != kRootCell) table.reject("cell", controllers.error().message);
   return kRootCell;
 }
 
@@ -295,6 +296,7 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
 
     const ClientConfig cluster = read_client_config(root, Right::kActAsController);
     options.cell = read_own_cell(table, cluster);
+    config.cells = cluster.cells;
     options.cell_count = to_integer(cluster.cells.rbegin()->first) + 1;
     if (options.cell != kRootCell) options.root_addresses = cluster.cells.at(kRootCell);
     const auto& addresses = cluster.cells.at(options.cell);

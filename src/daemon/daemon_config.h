@@ -46,6 +46,7 @@ struct ServerConfig : DaemonConfig {
 struct ControllerConfig : DaemonConfig {
   ControllerOptions options;
   EtcdLogOptions etcd;
+  CellAddresses cells;
   std::string data_directory;
   std::string dashboard_address;  // Empty disables the dashboard.
 };

@@ -9,16 +9,18 @@
 
 namespace buddy {
 
-// The addresses of each cell's controllers.
+// The addresses of each cell's controllers. A removed cell has none.
 using CellAddresses = std::map<CellId, std::vector<std::string>>;
 
-// The cells of a configuration file, and those below `announced_cell_count`, which is from the
-// root's leader. The file may be outdated, and then nobody must take its cells for the cluster.
+// The remaining cells of a configuration file, and those below `announced_cell_count`, which is
+// from the root's leader. The file may be outdated, and then nobody must take its cells for the
+// cluster.
 inline std::vector<CellId> list_cluster_cells(const CellAddresses& addresses,
                                               uint32_t announced_cell_count) {
   std::vector<CellId> cells;
   for (uint32_t number = 0; number < kMaxCellCount; ++number) {
-    if (number < announced_cell_count || addresses.contains(CellId{number}))
+    const auto listed = addresses.find(CellId{number});
+    if (listed == addresses.end() ? number < announced_cell_count : !listed->second.empty())
       cells.push_back(CellId{number});
   }
   return cells;
@@ -29,6 +31,15 @@ inline Error make_unlisted_cell_error(CellId cell) {
           fmt::format("the configuration file has no [[cluster.cell]] with the number {}: replace "
                       "it with the current one from `buddy init`",
                       cell)};
+}
+
+inline Result<std::vector<std::string>> find_controllers(const CellAddresses& addresses,
+                                                         CellId cell) {
+  const auto listed = addresses.find(cell);
+  if (listed == addresses.end()) return tl::unexpected(make_unlisted_cell_error(cell));
+  if (!listed->second.empty()) return listed->second;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the configuration file lists cell {} as removed", cell);
 }
 
 }  // namespace buddy

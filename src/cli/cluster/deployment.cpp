@@ -67,7 +67,11 @@ void add_cluster_table(TomlWriter& writer, const Topology& topology, const std::
     const auto cell = static_cast<CellId>(number);
     writer.begin_table("[[cluster.cell]]");
     writer.add_cell("number", cell);
-    writer.add_addresses("controllers", topology.get_processes(Role::kController, cell));
+    if (topology.is_removed(cell)) {
+      writer.add_literals({{"removed", "true"}});
+    } else {
+      writer.add_addresses("controllers", topology.get_processes(Role::kController, cell));
+    }
   }
 }
 
@@ -263,10 +267,16 @@ Result<> write_client_config(const Topology& topology, const fs::path& path,
   return replace_file(path, writer.get_text());
 }
 
+std::string format_inventory_cell(CellId cell) {
+  return fmt::format("{}{}", kInventoryCellPrefix, cell);
+}
+
 Result<> write_inventory(const Topology& topology, const fs::path& directory) {
   std::string text;
   for (const ProcessSpecification& process : topology.processes) {
-    if (process.role == Role::kServer) text += process.name + "\n";
+    if (process.role != Role::kServer) continue;
+    const CellId cell = process.cell.value_or(kRootCell);
+    text += process.name + (cell == kRootCell ? "" : " " + format_inventory_cell(cell)) + "\n";
   }
   return replace_file(directory / kInventoryFile, text, /*is_durable=*/true);
 }

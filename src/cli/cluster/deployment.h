@@ -28,6 +28,9 @@ Result<> write_client_config(const Topology& topology, const std::filesystem::pa
 // The names of the topology's servers, one per line. It is beside the administrator's cluster.toml,
 // and not in the hosts' directories, where it would miss the servers that are added later.
 inline constexpr const char* kInventoryFile = "servers.txt";
+// Follows the name of each server that is not in the root cell.
+inline constexpr std::string_view kInventoryCellPrefix = "cell=";
+std::string format_inventory_cell(CellId cell);
 Result<> write_inventory(const Topology& topology, const std::filesystem::path& directory);
 // Lists every metrics endpoint for Prometheus's file-based discovery.
 Result<> write_prometheus_targets(const Topology& topology, const std::filesystem::path& path);

@@ -21,6 +21,8 @@ constexpr uint32_t kCellServerCount = 6;
 constexpr uint32_t kFirstPort = 10000;
 constexpr uint32_t kEndPort = 32768;
 constexpr uint32_t kMaxAddressComponent = 250;
+// In network namespaces, each further cell has its own control hosts, above a drill's clients.
+constexpr uint32_t kCellHostOffset = 20;
 
 std::string generate_loopback_host() {
   std::random_device random;
@@ -47,6 +49,10 @@ class ServerLayout {
 
   ServerLayout(uint32_t cell_count, uint32_t servers_per_rack)
       : cell_count_(cell_count), servers_per_rack_(servers_per_rack) {}
+
+  void remove_cell(uint32_t cell) {
+    for (auto& [name, zone] : zones_) zone.cells[cell].server_count = UINT32_MAX;
+  }
 
   uint32_t get_server_count() const { return server_count_; }
 
@@ -105,8 +111,12 @@ class EntryWriter {
       : loopback_host_(std::move(loopback_host)), next_port_(next_port) {}
 
   Result<> add_controllers(uint32_t cell) {
+    const uint32_t host_number = cell == 0 ? 1 : kCellHostOffset + cell;
+    if (loopback_host_.empty() && host_number > kMaxAddressComponent) {
+      return make_error(ErrorCode::kOutOfRange, "network namespaces allow {} cells", cell);
+    }
     for (uint32_t zone_number = 1; zone_number <= kZoneCount; ++zone_number) {
-      begin_entry(Role::kController, fmt::format("10.{}.0.1", zone_number));
+      begin_entry(Role::kController, fmt::format("10.{}.0.{}", zone_number, host_number));
       text_ += fmt::format("zone = \"zone-{}\"\n", zone_number);
       if (cell == 0) {
         RETURN_IF_ERROR(add_port("port", count_ports(Role::kController)));
@@ -116,8 +126,6 @@ class EntryWriter {
       text_ += fmt::format("cells = [{}]\n", cell);
       const uint32_t port_count = count_ports(Role::kController) + count_ports(Role::kEtcd);
       RETURN_IF_ERROR(add_port("cell_port", port_count));
-      if (loopback_host_.empty())
-        text_ += fmt::format("cell_port = {}\n", kFirstPort + cell * port_count);
     }
     return {};
   }
@@ -275,6 +283,7 @@ Result<std::string> extend_local_topology(std::string text, const Topology& topo
     RETURN_IF_ERROR(writer.add_controllers(cell));
   ServerLayout layout(cell_count, options.servers_per_rack);
   for (const ProcessSpecification* server : servers) layout.add_existing_server(*server);
+  for (const uint32_t cell : topology.removed_cells) layout.remove_cell(cell);
   while (layout.get_server_count() < server_count)
     RETURN_IF_ERROR(
         writer.add_server(layout, options.servers_per_rack, servers.back()->loop_count));

@@ -126,16 +126,23 @@ Result<> assign_racks(Topology& topology, RackCells& racks) {
   }
   for (ProcessSpecification* server : servers) {
     std::vector<size_t>& cell_counts = counts[server->zone];
+    for (const uint32_t cell : topology.removed_cells) cell_counts[cell] = SIZE_MAX;
     const auto smallest = std::ranges::min_element(cell_counts);
     const auto [rack, is_new] =
         racks.emplace(get_rack(*server), static_cast<CellId>(smallest - cell_counts.begin()));
     if (is_new) *smallest += rack_sizes[rack->first];
     server->cell = rack->second;
+    if (!topology.is_removed(rack->second)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the rack {} of server {} is in the removed cell {}: delete its entries, or "
+                      "empty its servers and give it another name",
+                      rack->first, server->name, rack->second);
   }
   RETURN_IF_ERROR(check_hosts(servers));
   for (uint32_t number = 0; topology.cell_count > 1 && number < topology.cell_count; ++number) {
     const auto cell = static_cast<CellId>(number);
-    if (!previous_cells.contains(cell)) RETURN_IF_ERROR(check_new_cell(topology, cell, counts));
+    if (!previous_cells.contains(cell) && !topology.is_removed(cell))
+      RETURN_IF_ERROR(check_new_cell(topology, cell, counts));
   }
   return {};
 }

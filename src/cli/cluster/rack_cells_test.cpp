@@ -24,7 +24,7 @@ class RackCellsTest : public ConfigFixture {
         fmt::format("cell_count = {}\n[[controller]]\nhost = 'c'\nzone = 'a'\n", cell_count);
     for (const std::string& rack : rack_names)
       text += fmt::format("[[server]]\nhost = '{0}'\nzone = '{1}'\nrack = '{0}'\n", rack, rack[0]);
-    Result<Topology> topology = load_text(text + last_keys);
+    Result<Topology> topology = load_text(root_keys + text + last_keys);
     RackCells next_racks = racks;
     const Result<> result = topology ? assign_racks(*topology, next_racks) : Result<>();
     if (!topology || !result) return (topology ? result.error() : topology.error()).message;
@@ -50,6 +50,7 @@ class RackCellsTest : public ConfigFixture {
   }
 
   RackCells racks;
+  std::string root_keys;
 };
 
 TEST_F(RackCellsTest, ReorderedAddedAndRemovedRacksKeepTheirCells) {
@@ -73,6 +74,13 @@ TEST_F(RackCellsTest, RefusesWhatWouldMoveOrWeakenACell) {
   for (const char* text : {"a/a1", "a1 0", "a/a1 256", "a/a1 -1", "a/a1 0 0", "a/a1 0\na/a1 1"})
     EXPECT_THAT(get_error_message(read_rack_cells(write_file("cells.txt", text))),
                 HasSubstr("expected ZONE/RACK"));
+}
+
+TEST_F(RackCellsTest, RemovedCellGetsNoRack) {
+  EXPECT_EQ(assign(2, {"a1", "b1", "a2", "b2"}), "a1=0 b1=0 a2=1 b2=1");
+  root_keys = "removed_cells = [1]\n";
+  EXPECT_THAT(assign(2, {"a1", "b1", "a2"}), HasSubstr("is in the removed cell 1"));
+  EXPECT_EQ(assign(3, {"a1", "b1", "a3", "b3"}), "a1=0 b1=0 a3=2 b3=2");
 }
 
 TEST_F(RackCellsTest, EachControllerEntryServesItsCells) {

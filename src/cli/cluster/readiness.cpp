@@ -69,6 +69,49 @@ Result<> check_processes_listed(AdminClient& client, const ProcessList& started)
   return {};
 }
 
+// Volumes are placed only in the cells whose servers the root knows of.
+Result<> check_cells_report(AdminClient& client, const std::map<CellId, ProcessList>& started) {
+  if (!client.has_several_cells()) return {};
+  proto::AdminRequest request;
+  request.mutable_list_cells();
+  auto reply = client.call(request);
+  RETURN_IF_ERROR(reply);
+  const auto& summaries = reply->cell_list().cells();
+  for (const auto& [cell, processes] : started) {
+    const auto server_count =
+        std::ranges::count(processes, Role::kServer, &ProcessSpecification::role);
+    if (server_count == 0) continue;
+    const auto summary = std::ranges::find(summaries, to_integer(cell), &proto::CellSummary::cell);
+    if (summary == summaries.end() || !summary->is_reporting() ||
+        summary->load().up_server_count() <
+            std::clamp<int64_t>(summary->load().server_count(), 1, server_count)) {
+      return make_error(ErrorCode::kUnavailable, "cell {} has not reported its servers to cell 0",
+                        cell);
+    }
+  }
+  return {};
+}
+
+// A gateway reports to the root.
+std::map<CellId, ProcessList> group_by_cell(const ProcessList& processes) {
+  std::map<CellId, ProcessList> groups;
+  for (const ProcessSpecification* process : processes)
+    groups[process->cell.value_or(kRootCell)].push_back(process);
+  return groups;
+}
+
+Result<> check_ready(const LocalCluster& cluster, AdminClient& client, const ProcessList& started) {
+  RETURN_IF_ERROR(check_members_serve(cluster, started));
+  std::map<CellId, ProcessList> groups = group_by_cell(started);
+  groups.try_emplace(kRootCell);
+  for (const auto& [cell, processes] : groups) {
+    client.select_cell(cell);
+    RETURN_IF_ERROR(check_servers_registered(client, processes));
+    RETURN_IF_ERROR(check_processes_listed(client, processes));
+  }
+  return check_cells_report(client, groups);
+}
+
 }  // namespace
 
 Result<> wait_until_ready(const LocalCluster& cluster, const ProcessList& started,
@@ -78,9 +121,7 @@ Result<> wait_until_ready(const LocalCluster& cluster, const ProcessList& starte
   Result<> readiness;
   const auto is_finished = [&] {
     if (!cluster.check_running(started)) return true;
-    readiness = check_members_serve(cluster, started)
-                    .and_then([&] { return check_servers_registered(**client, started); })
-                    .and_then([&] { return check_processes_listed(**client, started); });
+    readiness = check_ready(cluster, **client, started);
     return readiness.has_value();
   };
   if (wait_until(is_finished, timeout)) return cluster.check_running(started);
@@ -90,12 +131,15 @@ Result<> wait_until_ready(const LocalCluster& cluster, const ProcessList& starte
 }
 
 Result<> wait_for_etcd_members(const LocalCluster& cluster, const ProcessList& started) {
-  const ProcessList members = cluster.get_topology().get_processes(Role::kEtcd);
-  const size_t running_count = std::ranges::count_if(
-      members, [&](const auto* member) { return cluster.get_pid(*member).has_value(); });
-  if (2 * running_count > members.size()) {
+  for (const auto& group : group_by_cell(started)) {
+    const ProcessList members = cluster.get_topology().get_processes(Role::kEtcd, group.first);
+    const size_t running_count = std::ranges::count_if(
+        members, [&](const auto* member) { return cluster.get_pid(*member).has_value(); });
+    if (2 * running_count <= members.size()) continue;
     wait_until(
-        [&] { return !cluster.check_running(started) || check_members_serve(cluster, started); },
+        [&] {
+          return !cluster.check_running(started) || check_members_serve(cluster, group.second);
+        },
         kMemberJoinTimeout);
   }
   return cluster.check_running(started);

@@ -7,7 +7,7 @@
 
 namespace buddy {
 
-// Waits for a leader, and for every server and etcd member among `started`, so that the cluster
+// Waits for the leaders, and for every server and etcd member among `started`, so that the cluster
 // tolerates the loss of a zone from then on.
 Result<> wait_until_ready(const LocalCluster& cluster, const LocalCluster::ProcessList& started,
                           Duration timeout);

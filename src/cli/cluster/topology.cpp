@@ -108,6 +108,8 @@ class TopologyReader {
     root_.read("independent_servers", are_servers_independent_);
     read_defaults();
     root_.read_count("cell_count", topology_.cell_count, 1, kMaxCellCount);
+    root_.read_counts("removed_cells", topology_.removed_cells, topology_.cell_count - 1);
+    if (topology_.is_removed(kRootCell)) root_.reject("removed_cells", "cell 0 cannot be removed");
     read_controllers();
     for (ConfigTable& entry : root_.get_tables("server")) read_servers(entry);
     for (ConfigTable& entry : root_.get_tables("gateway")) read_gateway(entry);
@@ -187,6 +189,7 @@ class TopologyReader {
       listed_cells.insert(entry.cells.begin(), entry.cells.end());
     }
     for (uint32_t cell = 0; cell < topology_.cell_count; ++cell) {
+      if (topology_.is_removed(CellId{cell})) continue;
       uint32_t count = 0;
       for (ControlEntry& entry : entries) {
         const bool is_member = entry.cells.empty() ? !listed_cells.contains(cell)
@@ -201,7 +204,8 @@ class TopologyReader {
                       count, topology_.cell_count > 1 ? fmt::format(" for cell {}", cell) : ""));
     }
     for (ControlEntry& entry : entries) {
-      if (!entry.is_used) entry.table.reject("cells", "other entries list every cell");
+      if (!entry.is_used)
+        entry.table.reject("cells", "all its cells are removed, or listed by other entries");
     }
   }
 
@@ -415,6 +419,10 @@ std::vector<uint32_t> ProcessSpecification::get_fill_ports() const {
     ports.push_back(first_port + index * kPortsPerLoop + 1);
   }
   return ports;
+}
+
+bool Topology::is_removed(CellId cell) const {
+  return std::ranges::count(removed_cells, to_integer(cell)) > 0;
 }
 
 std::vector<const ProcessSpecification*> Topology::get_processes(Role role) const {

@@ -58,12 +58,14 @@ struct ProcessSpecification {
 struct Topology {
   // Ordered by role, which is also the order to start them in.
   std::vector<ProcessSpecification> processes;
-  uint32_t cell_count = 1;
+  uint32_t cell_count = 1;  // Includes removed_cells, whose numbers are never used again.
+  std::vector<uint32_t> removed_cells;
   // The [settings] of a new cluster, in TOML syntax.
   std::map<std::string, std::string> settings;
   // For local clusters. If set, each process runs in the network namespace DIRECTORY/<host>.
   std::string network_namespace_directory;
 
+  bool is_removed(CellId cell) const;
   std::vector<const ProcessSpecification*> get_processes(Role role) const;
   std::vector<const ProcessSpecification*> get_processes(Role role, CellId cell) const;
 };

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "common/identifiers.h"
 #include "common/name_list.h"
 #include "common/quantities.h"
 #include "control/admin/volume_health.h"
@@ -51,6 +52,11 @@ void assess_impaired_controllers(proto::ClusterStatus& status) {
                     other_names);
 }
 
+// A gateway reports to another cell only while it uses that cell.
+bool knows_all_gateways(const proto::ClusterStatus& status) {
+  return CellId{status.control().cell()} == kRootCell;
+}
+
 void assess_processes(const HealthEvidence& evidence, proto::ClusterStatus& status) {
   add_named_finding(status, kCritical, "etcd_error", "etcd reports an error",
                     list_processes(status, "etcd", "impaired"));
@@ -71,6 +77,7 @@ void assess_processes(const HealthEvidence& evidence, proto::ClusterStatus& stat
   if (!evidence.version_refusal.empty()) {
     add_finding(status, kWarning, "incompatible_peer", "refused " + evidence.version_refusal);
   }
+  if (!knows_all_gateways(status)) return;
   const std::vector<std::string> absent_gateways = list_processes(status, "gateway", "down");
   add_named_finding(status, kWarning, "gateways_down", "gateways are down", absent_gateways);
   if (evidence.are_processes_known && !evidence.has_library_client && absent_gateways.empty() &&
@@ -195,7 +202,8 @@ bool is_any_process_awaited(const HealthEvidence& evidence, const proto::Cluster
   return std::ranges::count(evidence.troubled_servers, "unknown", &proto::ServerSummary::state) >
              0 ||
          std::ranges::any_of(status.processes(), is_unheard) ||
-         (evidence.are_processes_known && (lacks_role("etcd") || lacks_role("gateway")));
+         (evidence.are_processes_known &&
+          (lacks_role("etcd") || (knows_all_gateways(status) && lacks_role("gateway"))));
 }
 
 }  // namespace

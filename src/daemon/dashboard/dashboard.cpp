@@ -3,9 +3,10 @@
 #include <deque>
 
 #include "admin/admin_json.h"
+#include "admin/cluster_admin.h"
 #include "admin/cluster_settings.h"
+#include "control/admin/verdict.h"
 #include "daemon/dashboard/assets.h"
-#include "daemon/dashboard/leader_queries.h"
 #include "daemon/http/http_server.h"
 #include "rpc/validation.h"
 
@@ -17,6 +18,8 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kCacheDuration = 900ms;
 constexpr Duration kSampleInterval = 5s;
 constexpr Duration kHistoryDuration = 1h;
+// A leader answers only while etcd confirms its leadership.
+constexpr CallTimeouts kCallTimeouts{.reply = 2s, .leader = 500ms, .includes_earlier_calls = true};
 constexpr int kMaxListedVolumes = 50;
 constexpr std::string_view kIcon =
     R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 16 16" fill="#2b62c9">)"
@@ -37,7 +40,8 @@ Json describe_servers(const proto::ServerList& list) {
 // The charts' values: degraded volumes, write p99, re-copy rate and unavailable volumes. Null is
 // unknown.
 Json make_sample(const proto::ClusterStatus& status) {
-  const bool has_counts = !status.control().leader().empty() &&
+  const bool has_counts = std::ranges::all_of(status.cells(), &proto::CellStatus::is_known) &&
+                          !status.control().leader().empty() &&
                           status.unknown_volume_count() == 0 && status.control().cluster_id() != 0;
   const proto::TrafficStatus& traffic = status.traffic();
   return Json::array({has_counts ? Json(status.volumes().degraded()) : Json(),
@@ -60,13 +64,17 @@ HttpHandler serve_asset(const char* content_type, std::string_view content) {
 
 class Dashboard final : public Listener {
  public:
-  Dashboard(Runtime& runtime, const ControllerOptions& options, Controller& controller)
+  Dashboard(Runtime& runtime, const ControllerOptions& options, const CellAddresses& cells,
+            Controller& controller)
       : runtime_(runtime),
         name_(options.name),
         controller_(controller),
-        leader_(runtime, options),
+        admin_(runtime, {.controller_addresses = options.controller_addresses,
+                         .cells = cells,
+                         .credential = options.credential}),
         sample_timer_(runtime.create_timer([this] { record_sample(); })) {
-    schedule_sample();
+    // Otherwise every controller would stay connected to every cell.
+    if (options.cell == kRootCell) schedule_sample();
   }
 
   Result<> listen(const std::string& address) {
@@ -88,11 +96,22 @@ class Dashboard final : public Listener {
     proto::VolumePage result;
   };
 
+  void send_request(const proto::AdminRequest& request, AdminCallback callback) {
+    admin_.call(request, {kCallTimeouts}, std::move(callback));
+  }
+
   void fetch_status(std::function<void(const proto::ClusterStatus&)> callback) {
     proto::AdminRequest request;
     request.mutable_get_status();
-    leader_.send_request(request, [this, callback = std::move(callback)](const auto& reply) {
-      callback(reply ? reply->status() : controller_.get_leaderless_status());
+    send_request(request, [this, callback = std::move(callback)](const auto& reply) {
+      if (reply) return callback(reply->status());
+      proto::ClusterStatus status = controller_.get_leaderless_status();
+      if (reply.error().code == ErrorCode::kFailedPrecondition) {
+        status.clear_findings();
+        add_finding(status, proto::VERDICT_CRITICAL, "cell_unknown",
+                    reply.error().message + ", and restart this controller");
+      }
+      callback(status);
     });
   }
 
@@ -132,11 +151,10 @@ class Dashboard final : public Listener {
       if (status.control().leader().empty()) return finish_summary(summary);
       proto::AdminRequest request;
       request.mutable_list_servers();
-      leader_.send_request(request,
-                           [this, summary = std::move(summary)](const auto& reply) mutable {
-                             if (reply) summary["servers"] = describe_servers(reply->server_list());
-                             finish_summary(summary);
-                           });
+      send_request(request, [this, summary = std::move(summary)](const auto& reply) mutable {
+        if (reply) summary["servers"] = describe_servers(reply->server_list());
+        finish_summary(summary);
+      });
     });
   }
 
@@ -171,7 +189,7 @@ class Dashboard final : public Listener {
   void serve_volume(const std::string& name, HttpResponder respond) {
     proto::AdminRequest request;
     request.mutable_show_volume()->set_name(name);
-    leader_.send_request(request, [respond = std::move(respond)](const auto& reply) {
+    send_request(request, [respond = std::move(respond)](const auto& reply) {
       if (!reply && reply.error().code != ErrorCode::kNotFound)
         return respond({.status = 503, .body = reply.error().message});
       proto::VolumePage page;
@@ -186,7 +204,7 @@ class Dashboard final : public Listener {
     proto::ListVolumes& list = *search.request.mutable_list_volumes();
     list.set_limit(kMaxListedVolumes - search.result.volumes_size());
     list.set_after_name(search.result.next_after_name());
-    leader_.send_request(search.request, [this, &search](const Result<proto::AdminReply>& reply) {
+    send_request(search.request, [this, &search](const Result<proto::AdminReply>& reply) {
       if (reply) {
         search.result.clear_next_after_name();
         search.result.MergeFrom(reply->volume_page());
@@ -204,7 +222,7 @@ class Dashboard final : public Listener {
   Runtime& runtime_;
   const std::string name_;
   Controller& controller_;
-  LeaderQueries leader_;
+  ClusterAdmin admin_;
   std::deque<std::pair<MonotonicTime, Json>> history_;
   HttpResponse summary_;
   MonotonicTime summary_expiry_time_ = MonotonicTime::min();
@@ -218,8 +236,9 @@ class Dashboard final : public Listener {
 
 Result<std::unique_ptr<Listener>> start_dashboard(Runtime& runtime, const std::string& address,
                                                   const ControllerOptions& options,
-                                                  Controller& controller) {
-  auto dashboard = std::make_unique<Dashboard>(runtime, options, controller);
+                                                  Controller& controller,
+                                                  const CellAddresses& cells) {
+  auto dashboard = std::make_unique<Dashboard>(runtime, options, cells, controller);
   RETURN_IF_ERROR(dashboard->listen(address));
   return dashboard;
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "control/controller.h"
+#include "rpc/cell_addresses.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -13,6 +14,7 @@ namespace buddy {
 // second and runs one search at a time, because the leader's event loop also serves failovers.
 Result<std::unique_ptr<Listener>> start_dashboard(Runtime& runtime, const std::string& address,
                                                   const ControllerOptions& options,
-                                                  Controller& controller);
+                                                  Controller& controller,
+                                                  const CellAddresses& cells = {});
 
 }  // namespace buddy

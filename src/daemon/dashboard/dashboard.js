@@ -134,7 +134,7 @@ function createControllerLink({ name, address, dashboard_address: dashboard }) {
 function renderControllers(isCurrent) {
   const { controller, status } = lastSummary;
   const createEntry = (process) => {
-    const isLeader = process.name === status.control.leader;
+    const isLeader = [status.control, ...status.cells].some(({ leader }) => leader === process.name);
     return createElement("span", "", createControllerLink(process),
       process.name === controller ? " (this page) " : " ",
       isCurrent ? createState(process.state, isLeader ? "leader" : process.state) : "");
@@ -146,8 +146,11 @@ function renderControllers(isCurrent) {
     return createElement("span", "", `${label} `, !isCurrent ? createState(UNKNOWN)
       : createState(isGood ? "up" : "warning", `${upCount} of ${processes.length} up`));
   };
+  // Of several cells, this lists the page's own controllers, and the table of cells links the others.
+  const ownCell = status.processes.find(({ name }) => name === controller)?.cell;
   updateContent("controllers",
-    ...status.processes.filter(({ role }) => role === "controller").map(createEntry),
+    ...status.processes.filter(({ role, cell }) => role === "controller" && cell === ownCell)
+      .map(createEntry),
     createCount("etcd", "etcd"), createCount("gateway", "gateways"));
 }
 
@@ -161,6 +164,9 @@ function renderFigures(status) {
   };
   const describeVolumes = (count, detail, className) => {
     const unknownCount = status.unknown_volume_count;
+    if (unknownCount === 0 && status.cells.some((cell) => !cell.is_known)) {
+      return [count > 0 ? formatCount(count) : UNKNOWN, "without the unknown cells"];
+    }
     if (unknownCount === 0) return [formatCount(count), detail, count > 0 ? className : ""];
     return [count > 0 ? formatCount(count) : UNKNOWN, `${formatCount(unknownCount)} not known`];
   };
@@ -182,12 +188,29 @@ function renderFigures(status) {
       traffic.write_p99_seconds > 0 ? formatDuration(traffic.write_p99_seconds) : "–",
       `${formatCount(traffic.writes_per_second)} writes/s`])),
     createFigure("Time to heal", ({ volumes, recopy, unknown_volume_count: unknownCount }) => {
+      if (status.cells.some((cell) => !cell.is_known)) return [UNKNOWN];
       if (volumes.degraded + volumes.unavailable === 0) return ["–", "nothing to heal"];
       const seconds = unknownCount > 0 ? null : recopy.seconds_to_heal;
       return [seconds === null ? UNKNOWN : formatDuration(Math.max(seconds, 1)),
         recopy.remaining_bytes > 0 ? `${formatSize(recopy.remaining_bytes)} to re-copy`
           : "no re-copy is running"];
     }));
+}
+
+function renderCells({ cells, processes }) {
+  document.getElementById("cells").hidden = cells.length === 0;
+  const rows = cells.map(({ cell, is_known: isKnown, volumes, ...entry }) => {
+    if (!isKnown) return [`${cell}`, createState(UNKNOWN), ...Array(6).fill("–")];
+    const leader = processes.find(({ name }) => name === entry.leader);
+    return [`${cell}`, createState(entry.verdict),
+      `${formatCount(entry.up_server_count)} of ${formatCount(entry.server_count)}`,
+      ...[volumes.healthy, volumes.degraded, volumes.unavailable].map(formatCount),
+      formatSize(entry.free_bytes), leader ? createControllerLink(leader) : entry.leader];
+  });
+  const headings =
+    ["Cell", "Verdict", "Servers up", "Healthy", "Degraded", "Unavailable", "Free", "Leader"];
+  updateContent("cells", createElement("h2", "", "Cells"),
+    createElement("div", "scrolling", createTable(headings, rows)));
 }
 
 // ---- Charts ----
@@ -410,7 +433,8 @@ function renderSummary(summary) {
   lastSummaryTime = Date.now();
   renderVerdict(status.verdict, status.verdict[0].toUpperCase() + status.verdict.slice(1),
     status.findings);
-  updateContent("control", leader ? `Leader ${leader}, term ${term}` : "Leader unknown",
+  const leaderText = leader ? `Leader ${leader}, term ${term}` : "Leader unknown";
+  updateContent("control", status.cells.length > 0 ? `${status.cells.length} cells` : leaderText,
     `, updated ${formatTime(lastSummaryTime)}`);
   renderControllers(true);
   const hasCluster = !status.findings.some(({ code }) => code === "no_cluster");
@@ -419,6 +443,7 @@ function renderSummary(summary) {
   document.body.classList.toggle("stale", !summary.servers);
   if (summary.servers) {
     updateServers(summary.servers);
+    renderCells(status);
     renderReasons(status);
     renderBudgets(status);
     renderServerTable();
