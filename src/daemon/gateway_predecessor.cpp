@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "daemon/background_process.h"
@@ -16,29 +17,37 @@ namespace {
 // Together they stay below the time for which systemd and `buddy cluster` await a start.
 constexpr Duration kJoinTimeout = 20s;
 constexpr Duration kOfferTimeout = 20s;
+constexpr Duration kSilentCellTimeout = 2s;
 constexpr Duration kJoinCheckInterval = 1ms;
 
-// Every cell's leader must accept this process. Otherwise it could take over connections that it
-// cannot serve.
+// No cell may refuse this process, which would take over connections that it cannot serve, and one
+// must accept it. A silent cell prevents nothing, because the predecessor keeps what is
+// unreachable.
 Result<> check_join(EventLoop& loop, const ClientOptions& client) {
-  const MonotonicTime deadline = loop.get_time() + kJoinTimeout;
-  const auto timer = loop.create_timer([&] { loop.stop(); });
-  const CellAddresses cells =
+  const CellAddresses addresses_by_cell =
       client.cells.empty() ? CellAddresses{{kRootCell, client.controller_addresses}} : client.cells;
-  for (const auto& [cell, addresses] : cells) {
-    const auto controllers =
-        connect_controllers(loop, addresses, client.credential,
-                            {.on_session_started = [] {}, .on_frame = [](Frame&) {}});
-    while (!controllers->has_session()) {
-      if (is_refusal(controllers->get_last_error()) || loop.get_time() > deadline) {
-        return make_error(ErrorCode::kUnavailable, "this process cannot join the cluster: {}",
-                          controllers->get_last_error().message);
-      }
-      timer->start(kJoinCheckInterval);
-      loop.run();
-    }
+  std::vector<std::unique_ptr<ControllerConnection>> cells;
+  for (const auto& [cell, addresses] : addresses_by_cell) {
+    cells.push_back(connect_controllers(loop, addresses, client.credential,
+                                        {.on_session_started = [] {}, .on_frame = [](Frame&) {}}));
   }
-  return {};
+  const MonotonicTime start_time = loop.get_time();
+  const auto timer = loop.create_timer([&] { loop.stop(); });
+  while (true) {
+    const size_t joined_count = std::ranges::count_if(cells, &ControllerConnection::has_session);
+    const bool has_timed_out =
+        loop.get_time() - start_time > (joined_count > 0 ? kSilentCellTimeout : kJoinTimeout);
+    for (const auto& cell : cells) {
+      if (cell->has_session()) continue;
+      if (is_refusal(cell->get_last_error()) || (has_timed_out && joined_count == 0)) {
+        return make_error(ErrorCode::kUnavailable, "this process cannot join the cluster: {}",
+                          cell->get_last_error().message);
+      }
+    }
+    if (joined_count == cells.size() || has_timed_out) return {};
+    timer->start(kJoinCheckInterval);
+    loop.run();
+  }
 }
 
 void set_receive_timeout(const FileDescriptor& socket, Duration timeout) {

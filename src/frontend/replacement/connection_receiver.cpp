@@ -89,7 +89,8 @@ class ConnectionReceiver::Adoption {
     request_group();
   }
 
-  void request_group() const {
+  void request_group() {
+    request_time_ = context_.runtime.get_time();
     ReplacementRecord record;
     record.message.set_requested_group(announced_.id());
     receiver_.link_.send(std::move(record));
@@ -125,9 +126,10 @@ class ConnectionReceiver::Adoption {
       group_.data = group_.volume->create_view(
           {group_.attachment ? group_.attachment->generation() : 0, group_.rollback_count});
     }
-    log_event(LogLevel::kInfo, "export_continued", "volume={} connection_count={} attachment={:?}",
-              group_.name.path, connections_.size(),
-              group_.attachment ? group_.attachment->name() : "");
+    log_event(LogLevel::kInfo, "export_continued",
+              "volume={} connection_count={} attachment={:?} pause_ms={:.1f}", group_.name.path,
+              connections_.size(), group_.attachment ? group_.attachment->name() : "",
+              1000 * to_seconds(context_.runtime.get_time() - request_time_));
     context_.groups.end_awaiting(group_.name.path);
     const std::shared_ptr<ConnectionGroup> group = context_.groups.add_group(std::move(group_));
     group->state = ConnectionGroup::State::kOpen;
@@ -152,6 +154,7 @@ class ConnectionReceiver::Adoption {
   const proto::AnnouncedGroup announced_;
   ConnectionGroup group_;
   std::vector<ReplacementRecord> connections_;
+  MonotonicTime request_time_;
   bool has_ended_ = false;  // In the predecessor.
   // Why the connections cannot continue.
   std::optional<Error> failure_;
