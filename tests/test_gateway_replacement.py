@@ -242,3 +242,16 @@ def test_unavailable_volume_delays_no_other(cluster, gateway, killed):
         handle.pwrite(bytes(len(BLOCK)), 0)
         gateway.replace()
         assert handle.pread(len(BLOCK), 0) == bytes(len(BLOCK))
+
+
+def test_cell_without_controllers_prevents_no_replacement(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    for cell in range(2):
+        cluster.create_volume(f"disk{cell}", "64M", "--cell", cell)
+    with connect_uri(cluster.get_uri("disk0")) as first, \
+            connect_uri(cluster.get_uri("disk1")) as second:
+        cluster.kill(*(name for name, process in cluster.get_processes("controller").items()
+                       if process["cell"] == 1))
+        cluster.run("cluster", "restart", "--dir", cluster.directory, "--timeout", 30, "gateway-1")
+        for handle in (first, second):
+            handle.pwrite(BLOCK, 0)
