@@ -1,6 +1,7 @@
 #include "control/leader.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "control/admin/key_service.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
@@ -71,6 +72,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   }
   const Disk* sender = sessions_.find_disk(connection);
   if (sender == nullptr) return;
+  if (is_bug_seeded("failover_awaits_the_root") && cells_ && cells_->is_root_silent()) return;
   reconfigurator_.handle_message(*sender, message);
   damage_.handle_message(*sender, message);
   confirmer_.handle_message(*sender, message);

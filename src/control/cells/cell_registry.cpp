@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/name_list.h"
+#include "common/seeded_bug.h"
 #include "control/admin/verdict.h"
 #include "control/cells/budget_shares.h"
 #include "control/cells/name_directory.h"
@@ -33,7 +34,9 @@ CellRegistry::CellRegistry(LeaderContext& context, uint32_t cell_count,
       start_time_(context.runtime.get_time()) {}
 
 void CellRegistry::handle_report(ConnectionId connection, proto::CellReport report) {
-  if (report.root_term() != context_.state.term || report.cell() >= kMaxCellCount) return;
+  if (report.cell() >= kMaxCellCount) return;
+  if (report.root_term() != context_.state.term && !is_bug_seeded("report_outlives_its_root_term"))
+    return;
   const CellId id{report.cell()};
   Cell& cell = cells_[id];
   // Its sender has abandoned the earlier of the two, or is a deposed or misconfigured leader.
@@ -124,13 +127,14 @@ Result<> CellRegistry::check_report(const proto::CellReport& report, const Cell&
   if (record != state.directory.cells.end() && record->second.is_removed) {
     return make_error(ErrorCode::kFailedPrecondition, "cell {} has been removed", report.cell());
   }
-  if (record != state.directory.cells.end() && record->second.cluster_id != report.cluster_id()) {
+  if (record != state.directory.cells.end() && record->second.cluster_id != report.cluster_id() &&
+      !is_bug_seeded("empty_log_passes_for_a_cell")) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the control log of cell {} has the identifier {:016x}, expected {:016x}: "
                       "restore that cell's backup",
                       report.cell(), report.cluster_id(), record->second.cluster_id);
   }
-  if (report.epoch() <= cell.last_report.epoch()) {
+  if (report.epoch() <= cell.last_report.epoch() && !is_bug_seeded("overtaken_report_is_handled")) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a leader of term {} has reported for cell {}",
                       get_term(Epoch{cell.last_report.epoch()}), report.cell());

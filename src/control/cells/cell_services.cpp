@@ -66,10 +66,14 @@ Result<> CellServices::add_other_cells(proto::UpgradeStatus& upgrade) const {
   return result;
 }
 
+bool CellServices::is_root_silent() const {
+  return link_.get_silence() >= kMaxRootSilence;
+}
+
 void CellServices::add_findings(proto::ClusterStatus& status) const {
   claims_.add_findings(status);
   if (registry_) return registry_->add_findings(status);
-  const bool is_overdue = link_.get_silence() >= kMaxRootSilence;
+  const bool is_overdue = is_root_silent();
   if (link_.has_been_answered() && !is_overdue) return;
   add_finding(status, is_overdue ? proto::VERDICT_WARNING : proto::VERDICT_STARTING,
               "root_unreachable",

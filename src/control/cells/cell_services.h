@@ -27,6 +27,7 @@ class CellServices {
   // In the root, extends this cell's `upgrade` to all cells. Fails if one's status is unknown.
   Result<> add_other_cells(proto::UpgradeStatus& upgrade) const;
   void add_findings(proto::ClusterStatus& status) const;
+  bool is_root_silent() const;
 
  private:
   LeaderContext& context_;

@@ -175,7 +175,8 @@ void NameClaims::fill_page(proto::CellReport& report) const {
 void NameClaims::fill_report(proto::CellReport& report) {
   changed_names_.insert(reported_names_.begin(), reported_names_.end());
   reported_names_.clear();
-  if (context_.state.is_restore_unconfirmed) return;
+  if (context_.state.is_restore_unconfirmed && !is_bug_seeded("unconfirmed_restore_lists_names"))
+    return;
   if (listed_through_) fill_page(report);
 
   const auto add_name = [&](const std::string& name) {

@@ -1,6 +1,7 @@
 #include "control/cells/root_link.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -40,6 +41,7 @@ std::string RootLink::describe_failure() const {
 void RootLink::start_session() {
   refusal_.clear();
   for (ReportSource* source : sources_) source->handle_new_session();
+  if (is_bug_seeded("deposed_leader_reports")) return send_report();
   send_report_after_append();
 }
 

@@ -1,6 +1,7 @@
 #include "control/cells/shared_settings.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "control/membership/cluster_version.h"
 
 namespace buddy {
@@ -67,7 +68,8 @@ bool SettingsPublisher::handle_report(const proto::CellReport& report, proto::Ce
   *answer.mutable_revocations() =
       find_unreported_revocations(report, state.keys.encode_revocations());
   answer.set_cluster_version(state.cluster_version);
-  return adopt_revocations_and_version(context_, report.revocations(), report.cluster_version());
+  return !is_bug_seeded("restored_root_forgets_revocations") &&
+         adopt_revocations_and_version(context_, report.revocations(), report.cluster_version());
 }
 
 }  // namespace buddy

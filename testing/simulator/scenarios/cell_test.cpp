@@ -4,6 +4,7 @@
 
 #include "control/restore/restore_guards.h"
 #include "control/state/snapshot.h"
+#include "rpc/cells.pb.h"
 #include "simulator/simulated_cells.h"
 
 namespace buddy {
@@ -76,6 +77,45 @@ class CellTest : public testing::Test {
     std::string codes;
     for (const proto::Finding& finding : reply.status().findings()) codes += finding.code() + " ";
     return codes;
+  }
+
+  // Sends `report` to the root's leader over a new connection, as a delayed one would arrive.
+  void replay_report(const proto::CellReport& report) {
+    std::unique_ptr<ControllerConnection> connection;
+    connection = connect_controllers(
+        client_host, cells.get_root().get_controller_addresses(), Deployment::get_credential(),
+        {.on_session_started = [&] { connection->send_to_leader(FrameType::kCellReport, report); },
+         .on_frame = [](Frame&) {}});
+    cells.run_for(500ms);
+  }
+
+  // Returns the report with which cell 1 has released a name that it now has again.
+  proto::CellReport recreate_volume(const std::string& name) {
+    const auto release = std::make_shared<proto::CellReport>();
+    cells.get_cell(1).get_frame_monitor().add_observer([release](const ObservedFrame& frame) {
+      if (frame.type != FrameType::kCellReport) return;
+      const auto report = frame.decode_message<proto::CellReport>();
+      if (!report.released_names().empty()) *release = report;
+    });
+    EXPECT_TRUE(create(1, name) && remove(1, name) && create(1, name));
+    EXPECT_EQ(release->released_names_size(), 1);
+    return *release;
+  }
+
+  void replace_leader(uint32_t cell) {
+    const uint64_t term = cells.get_cell(cell).get_state().term;
+    SimulatedController& leader = *cells.get_cell(cell).find_leader();
+    leader.kill();
+    leader.start();
+    ASSERT_TRUE(cells.run_until([&] { return cells.get_cell(cell).get_state().term > term; }));
+  }
+
+  void cut_links(const SimulatedProcess& process, const auto& peers) {
+    for (const SimulatedProcess& peer : peers) {
+      if (&peer == &process) continue;
+      cells.get_world().get_network().block_link(process.get_host(), peer.get_host());
+      cells.get_world().get_network().block_link(peer.get_host(), process.get_host());
+    }
   }
 
   void stop_controllers(uint32_t cell) {
@@ -171,17 +211,72 @@ TEST_F(CellTest, ConcurrentCreationsWithALeaderFailureAtEachInstantLeaveOneVolum
 
 TEST_F(CellTest, GrantSurvivesANewSessionWhileItsVolumeIsNotYetLogged) {
   SimulatedCluster& cell = cells.get_cell(1);
-  // A new leader delays creations while a disk is absent, but an earlier grant stays valid.
-  cell.get_log().set_conditions({.minimum_latency = 250ms, .maximum_latency = 250ms});
+  replace_leader(1);
+  cells.run_for(300ms);
+  cells.get_root().get_log().set_conditions({.minimum_latency = 50ms, .maximum_latency = 50ms});
   cell.get_administrator().submit_request(make_create_request("a", kMiB));
   ASSERT_TRUE(cells.run_until([&] {
     return cells.get_root().get_state().directory.names.contains({"a", CellId{1}});
   }));
-  cells.run_for(20ms);
+  // A new leader delays a creation while a disk is absent.
+  cell.get_servers().front().kill();
+  cells.run_for(100ms);
+  ASSERT_FALSE(uses_name(1, "a"));
   cell.get_network().reset_connections(cell.find_leader()->get_host(),
                                        &cells.get_root().find_leader()->get_host());
   ASSERT_TRUE(cells.run_until([&] { return cell.get_administrator().is_idle(); }));
   EXPECT_EQ(look_up("a"), "cell 1");
+}
+
+TEST_F(CellTest, DelayedReleaseFreesNoNameThatWasGrantedAgain) {
+  replay_report(recreate_volume("a"));
+  EXPECT_EQ(look_up("a"), "cell 1");
+}
+
+TEST_F(CellTest, ReleaseForAnEarlierLeaderOfTheRootFreesNoName) {
+  const proto::CellReport release = recreate_volume("a");
+  stop_controllers(1);
+  replace_leader(0);
+  cells.run_for(2s);
+  replay_report(release);
+  EXPECT_EQ(look_up("a"), "cell 1");
+}
+
+TEST_F(CellTest, DeposedLeaderListsNoNamesToANewLeaderOfTheRoot) {
+  SimulatedCluster& cell = cells.get_cell(1);
+  cells.run_for(3s);
+  SimulatedController& deposed = *cell.find_leader();
+  cut_links(deposed, cell.get_controllers());
+  cut_links(deposed, cell.get_servers());
+  deposed.get_host().freeze();
+  ASSERT_TRUE(create(1, "a"));
+  cut_links(*cell.find_leader(), cells.get_root().get_controllers());
+  replace_leader(0);
+  cells.run_for(2s);
+  deposed.get_host().resume();
+  cells.run_for(3s);
+  EXPECT_EQ(look_up("a"), "cell 1");
+}
+
+TEST_F(CellTest, EmptyLogDoesNotPassForALostCell) {
+  ASSERT_TRUE(create(1, "a"));
+  stop_controllers(1);
+  replace_leader(0);
+  SimulatedLog empty_log(cells.get_world());
+  SimulatedController controller(cells.get_world(), empty_log,
+                                 {.name = "replacement",
+                                  .controller_addresses = {"replacement:7000"},
+                                  .cell = CellId{1},
+                                  .cell_count = 3,
+                                  .root_addresses = cells.get_root().get_controller_addresses(),
+                                  .listen_address = "replacement:7000",
+                                  .credential = Deployment::get_credential(),
+                                  .position_path = "position"});
+  controller.start();
+  cells.run_for(10s);
+  ASSERT_TRUE(controller.is_leader());
+  EXPECT_EQ(look_up("a"), "cell 1");
+  EXPECT_THAT(list_findings(0), HasSubstr("cell_silent"));
 }
 
 TEST_F(CellTest, CellFailsOverAndDeletesWithoutTheRoot) {
@@ -192,11 +287,16 @@ TEST_F(CellTest, CellFailsOverAndDeletesWithoutTheRoot) {
   stop_controllers(0);
   cells.run_for(6s);
 
-  cell.crash_server(cell.get_pair(volume).primary);
-  cell.isolate_process(*cell.find_leader());
-  const Duration start_time = cells.get_world().get_time();
-  ASSERT_TRUE(cell.write_blocks(volume, 2));
-  EXPECT_LT(cells.get_world().get_time() - start_time, 2s);
+  for (const bool is_leader_lost : {false, true}) {
+    SimulatedServer& primary = cell.get_pair(volume).primary;
+    cell.crash_server(primary);
+    if (is_leader_lost) cell.isolate_process(*cell.find_leader());
+    const Duration start_time = cells.get_world().get_time();
+    ASSERT_TRUE(cell.write_blocks(volume, 2));
+    EXPECT_LT(cells.get_world().get_time() - start_time, 2s);
+    primary.start();
+    ASSERT_TRUE(cells.run_until([&] { return cell.is_synchronized(volume); }, 10min));
+  }
   EXPECT_TRUE(remove(1, "b"));
   EXPECT_THAT(get_error_message(create(1, "c")), HasSubstr("cell 0 has not granted the name 'c'"));
   EXPECT_THAT(list_findings(1), HasSubstr("root_unreachable"));
