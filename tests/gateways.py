@@ -39,6 +39,14 @@ def find_free_address():
         return listener.getsockname()
 
 
+def format_toml(value):
+    if isinstance(value, list):
+        return f"[{', '.join(map(format_toml, value))}]"
+    if isinstance(value, dict):
+        return f"{{{', '.join(f'{key} = {format_toml(item)}' for key, item in value.items())}}}"
+    return json.dumps(value)
+
+
 class Gateway:
     """A gateway with the given [gateway] settings, on a Unix socket or a loopback TCP port."""
 
@@ -70,7 +78,8 @@ class Gateway:
         """Takes effect at the next start."""
         self.tables["gateway"].update(settings)
         self.config.write_text("".join(
-            f"[{title}]\n" + "".join(f"{key} = {json.dumps(item)}\n" for key, item in table.items())
+            f"[{title}]\n" + "".join(f"{key} = {format_toml(item)}\n"
+                                     for key, item in table.items())
             for title, table in self.tables.items()))
 
     def add_tcp_address(self):

@@ -1,5 +1,6 @@
 """A cluster of several cells, as its users see it."""
 
+import contextlib
 import json
 import subprocess
 import urllib.request
@@ -8,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import KIB, SECTOR, run_buddy, wait_until
+from harness import BUDDY, KIB, SECTOR, Cluster, connect_uri, run_buddy, wait_until
+from nbd_tools import get_refusal
+from test_deployment import format_topology
 from verified_load import VerifiedLoad
 
 CELL_COUNT = 3
@@ -117,6 +120,8 @@ def test_commands_cover_all_cells(cluster, scratch_directory):
     assert run_buddy("status", "--cell", 2, config=viewer_config, check=False).returncode == 1
     cluster.run("key", "rotate")
     cluster.run("upgrade", "finalize")
+    assert {entry["role"]: entry["process_count"] for entry in cluster.run_json(
+        "upgrade", "status")["versions"]} == {"controller": 9, "etcd": 9, "gateway": 1, "server": 9}
     assert cluster.run_json("vouch", "--dry-run")["disks"] == []
 
     dashboard = cluster.get_processes()["controller-2-cell-1"]["dashboard_address"]
@@ -164,3 +169,36 @@ def test_cluster_of_one_cell_gains_a_cell_under_load(create_cluster):
     wait_until(lambda: cluster.get_status()["verdict"] == "healthy", "the cluster is healthy")
     assert "only adds cells" in cluster.run_failing(
         "cluster", "up", "--dir", cluster.directory, "--cells", 1)
+
+
+def test_generated_deployment_serves_a_gateway_without_self_attach(scratch_directory):
+    """Each host has a rack in each of two cells, and the gateway's key opens only its volumes."""
+    text = format_topology(scratch_directory)
+    for entry in text.split("[[server]]")[1:]:
+        location = entry.partition("rack")[0]
+        text += f'[[server]]{location}rack = "second"\n'
+    topology = scratch_directory / "topology.toml"
+    topology.write_text(f"cell_count = 2\nindependent_servers = true\n{text}")
+    cluster = Cluster(scratch_directory / "output")
+    processes = cluster.run_json("init", topology, "--output", cluster.directory)
+    assert (cluster.directory / "cells.txt").read_text().startswith("a/a1 0\na/second 1\n")
+    with contextlib.ExitStack() as stack:
+        for process in processes:
+            if process["role"] == "etcd":
+                run_buddy("etcd", "--authorize-bootstrap", "--config", process["config"])
+            daemon = stack.enter_context(
+                subprocess.Popen([BUDDY, process["role"], "--config", process["config"]]))
+            stack.callback(daemon.kill)
+        wait_until(lambda: "9 of 9 up" in cluster.run("status", check=False).stdout,
+                   "every server registers")
+        for name in ("disk", "other"):
+            cluster.create_volume(name, "1M", "--cell", 1)
+        uri = cluster.run_json("volume", "attach", "disk", "--name", "vm")["uri"]
+        with connect_uri(uri) as handle:
+            handle.pwrite(SECTOR, 0)
+        for name in ("disk", "other"):
+            cluster.run("snapshot", "create", f"{name}@first")
+        socket_path = scratch_directory / "nbd.sock"
+        with connect_uri(f"nbd+unix:///disk@first?socket={socket_path}") as handle:
+            assert handle.pread(len(SECTOR), 0) == SECTOR
+        assert "not attached" in get_refusal(f"nbd+unix:///other@first?socket={socket_path}")

@@ -6,7 +6,9 @@ import time
 import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
+from gateways import Gateway
 from harness import SECTOR, wait_until
+from nbd_tools import start_qemu, start_qemu_io
 from verified_load import VerifiedLoad
 
 STALL_BOUND_SECONDS = 5
@@ -56,22 +58,87 @@ def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action):
             assert status["unknown_volume_count"] == 1
             cluster.run("volume", "create", "new", "--count", 4, "--size", "1M")
             assert "cell 1: " in cluster.run_failing("server-admin", "ok-to-stop", "--zone=zone-1")
+            assert "cell 1: " in cluster.run_failing("upgrade", "status")
         getattr(cluster, "resume" if action == "pause" else "start")(*control_names)
 
 
-def test_one_cell_is_restored_from_the_backup_of_all(cluster, scratch_directory):
+def test_guests_reconnect_with_only_their_own_cell(cluster):
+    cluster.create_volume("named", "64M", "--cell", 1)
+    cluster.write_volume("named", b"\x11" * 4096)
+    with Gateway(cluster) as gateway:
+        endpoint = gateway.attach_volume(volume_name="disk1")
+        with (start_qemu(gateway, 30, endpoint) as token_guest,
+              start_qemu_io(gateway.get_qemu_options("named")) as named_guest):
+            assert token_guest.write(0x12) and named_guest.write(0x12)
+            cluster.kill(*cluster.get_control_names(0))
+            gateway.kill()
+            # The cached routes would admit them without any controller.
+            for path in gateway.state_directory.glob("*.routes"):
+                path.unlink()
+            gateway.start()
+            assert token_guest.write(0x13) and named_guest.read() == 0x12
+
+
+def test_reader_does_not_follow_its_name_into_another_cell(cluster):
+    cluster.write_volume("disk0", b"\x11" * 4096)
+    with Gateway(cluster) as gateway:
+        with start_qemu_io(gateway.get_qemu_options("disk0+ro", 2), "-r") as reader:
+            assert reader.read() == 0x11
+            gateway.kill()
+            cluster.run("volume", "delete", "disk0", "--force")
+            cluster.create_volume("disk0", "64M", "--cell", 1)
+            cluster.write_volume("disk0", b"\x22" * 4096)
+            gateway.start()
+            assert reader.read() is None
+
+
+def test_lost_cell_is_removed_and_frees_its_names(cluster):
+    cluster.kill(*(name for name, entry in cluster.get_processes().items() if entry["cell"] == 1))
+    assert "--force" in cluster.run_failing("cell", "remove", 1)
+    wait_until(lambda: cluster.run("cell", "remove", 1, "--force", check=False).returncode == 0,
+               "the root has not heard cell 1 for a while")
+    topology = cluster.directory / "topology.toml"
+    entries = [entry for entry in topology.read_text().split("\n\n")
+               if "cell = 1" not in entry and "cells = [1]" not in entry]
+    topology.write_text("removed_cells = [1]\n" + "\n\n".join(entries) + "\n")
+    cluster.up()
+    assert cluster.create_volume("disk1")["cell"] == 0
+    cluster.run("cluster", "restart", "--dir", cluster.directory, "gateway-1")
+    cluster.run("budget", "set", "--server", "7MiB/s")
+    assert cluster.run_json("status", "--wait", "30s")["verdict"] == "healthy"
+
+
+def test_one_vouch_releases_every_cell_after_a_power_loss_without_one_zone(cluster):
+    for name in ("disk0", "disk1"):
+        cluster.write_volume(name, SECTOR)
+    processes = cluster.get_processes()
+    cluster.pause(*processes)
+    cluster.kill(*processes)
+    cluster.start(*(name for name, entry in processes.items() if entry["zone"] != "zone-1"))
+    assert sorted(member["name"] for member in cluster.run_json("vouch")["etcd_members"]) == [
+        "etcd-2", "etcd-2-cell-1", "etcd-3", "etcd-3-cell-1"]
+    for name in ("disk0", "disk1"):
+        assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+
+
+@pytest.mark.parametrize("cell", [0, 1])
+def test_one_cell_is_restored_from_the_backup_of_all(cluster, scratch_directory, cell):
     directory = scratch_directory / "backup"
     files = cluster.run_json("control", "backup", directory)["files"]
     assert [entry["file"] for entry in files] == [
-        str(directory / f"cell-{cell}.backup") for cell in (0, 1)]
-    cluster.create_volume("later", "64M", "--cell", 1)
-    with VerifiedLoad(cluster, ["disk0", "disk1", "later"]):
-        destroy_control_plane(cluster, cell=1)
-        assert "pass --cell" in cluster.run_failing("control", "restore", files[1]["file"])
-        restore_control_plane(cluster, files[1]["file"], cell=1)
-        assert cluster.create_volume("during", "1M", "--cell", 0)["cell"] == 0
-        confirm_restore(cluster, "--cell", 1)
+        str(directory / f"cell-{number}.backup") for number in (0, 1)]
+    for later_cell in (0, 1):
+        cluster.create_volume(f"later{later_cell}", "64M", "--cell", later_cell)
+    with VerifiedLoad(cluster, ["disk0", "disk1", "later0", "later1"]):
+        destroy_control_plane(cluster, cell)
+        assert "pass --cell" in cluster.run_failing("control", "restore", files[cell]["file"])
+        restore_control_plane(cluster, files[cell]["file"], cell)
+        cluster.run("volume", "resize", f"later{1 - cell}", "--size", "+1M")
+        confirm_restore(cluster, "--cell", cell)
     cluster.wait_until_healthy()
-    assert cluster.get_volume("later")["cell"] == 1
-    assert cluster.run("volume", "create", "later", "--size", "1M", "--cell", 0,
-                       check=False).returncode == 1
+    for later_cell in (0, 1):
+        name = f"later{later_cell}"
+        assert cluster.get_volume(name)["cell"] == later_cell
+        assert f"cell {later_cell}" in cluster.run_failing(
+            "volume", "create", name, "--size", "1M", "--cell", 1 - later_cell)
+    cluster.create_volume("new")

@@ -223,3 +223,18 @@ def test_both_sides_of_a_partition_tell_the_truth(create_cluster):
             page.wait_for_text("findings", f"controllers are down: {leader}")
             page.wait_for_text("verdict", "Warning")
             page.save_screenshot("partition-outside")
+
+
+def test_page_shows_every_cell_and_a_silent_one_as_unknown(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    create_volumes(cluster, 4)
+    with open_browser() as page:
+        page.open(cluster, "controller-1-cell-1")
+        page.wait_for_text("cells", "0\thealthy\t3 of 3\t2")
+        page.wait_for_text("zones", "server-6 up")
+        page.save_screenshot("cells")
+        cluster.pause(*cluster.get_control_names(0))
+        page.wait_for_text("cells", "0\tunknown")
+        page.wait_for_text("verdict", "Critical")
+        assert "without the unknown cells" in page.get_text("figures")
+        page.save_screenshot("silent-cell")

@@ -72,7 +72,7 @@ Result<CellId> AdminClient::locate_volume(const std::string& name) {
   if (const auto known = volume_cells_.find(name); known != volume_cells_.end())
     return known->second;
   return wait_for_result<CellId>([&](auto callback) {
-           admin_->locate_volume(name, {limit_timeout(kReplyTimeout), leader_timeout_}, callback);
+           admin_->locate_volume(name, make_timeouts(kReplyTimeout), callback);
          })
       .map([&](CellId cell) { return volume_cells_[name] = cell; });
 }
@@ -89,9 +89,11 @@ Result<proto::AdminReply> AdminClient::call_available_cells(proto::AdminRequest 
   if (const std::string name = get_subject_volume(request); !name.empty())
     RETURN_IF_ERROR(locate_volume(name).map([&](CellId found) { cell = found; }));
   if (request.has_create_volumes()) volume_cells_.clear();
-  if (!request.has_roll_back_volume()) timeout = limit_timeout(timeout);
+  const CallTimeouts timeouts = request.has_roll_back_volume()
+                                    ? CallTimeouts{timeout, leader_timeout_}
+                                    : make_timeouts(timeout);
   return wait_for_result<proto::AdminReply>([&](auto callback) {
-    admin_->call(std::move(request), {{timeout, leader_timeout_}, cell}, callback);
+    admin_->call(std::move(request), {timeouts, cell}, callback);
   });
 }
 
@@ -278,6 +280,12 @@ Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescrip
 void AdminClient::pause(Duration duration) {
   wake_timer_->start(duration);
   loop_->run();
+}
+
+CallTimeouts AdminClient::make_timeouts(Duration reply_timeout) const {
+  return {.reply = limit_timeout(reply_timeout),
+          .leader = leader_timeout_,
+          .deadline = deadline_.value_or(MonotonicTime::max())};
 }
 
 // Leaves every step the time for an attempt.

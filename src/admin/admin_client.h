@@ -80,6 +80,7 @@ class AdminClient {
                                                   proto::AdminRequest request);
   Result<VolumeReservation> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
                                            bool is_forced);
+  CallTimeouts make_timeouts(Duration reply_timeout) const;
   Duration limit_timeout(Duration timeout) const;
 
   std::filesystem::path key_path_;

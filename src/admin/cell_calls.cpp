@@ -20,7 +20,7 @@ void label_with_cell(CellId cell, proto::AdminReply& reply) {
 
 CallTimeouts limit_timeouts(const CallTimeouts& timeouts, Duration reply, Duration leader) {
   return {std::min(timeouts.reply, reply), std::min(timeouts.leader, leader),
-          /*includes_earlier_calls=*/true};
+          /*includes_earlier_calls=*/true, timeouts.deadline};
 }
 
 CellCalls::CellCalls(Runtime& runtime, ClientOptions options)

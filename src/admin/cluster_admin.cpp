@@ -21,7 +21,6 @@ Scope get_scope(const Request& request) {
   switch (request.command_case()) {
     case Request::kUpdateSettings:
     case Request::kChangeKeys:
-    case Request::kGetUpgradeStatus:
     case Request::kFinalizeUpgrade:
     case Request::kListCells:
     case Request::kRemoveCell:
@@ -38,6 +37,7 @@ Scope get_scope(const Request& request) {
     case Request::kGetStatus:
     case Request::kListServers:
     case Request::kGetBudget:
+    case Request::kGetUpgradeStatus:
     case Request::kListKeys:
     case Request::kCheckStop:
     case Request::kClearSavedTails:
@@ -136,6 +136,7 @@ void ClusterAdmin::call(Request request, const AdminCallOptions& options, AdminC
       return find_gateway(request, timeouts, std::move(callback));
     case Scope::kAllCells:
       if (request.has_get_status()) return fetch_status(timeouts, std::move(callback));
+      if (request.has_get_upgrade_status()) return fetch_upgrade(timeouts, std::move(callback));
       if (request.has_check_stop())
         return check_stop(request.check_stop(), timeouts, std::move(callback));
       return call_all(request, timeouts, std::move(callback));
@@ -190,6 +191,24 @@ void ClusterAdmin::fetch_status(const CallTimeouts& timeouts, AdminCallback call
     Request query;
     query.mutable_list_cells();
     cells_.call_cell(kRootCell, query, limit_to_survey(timeouts), finish);
+  });
+}
+
+// The root knows the outdated processes of the cells that report to it, but not their releases.
+void ClusterAdmin::fetch_upgrade(const CallTimeouts& timeouts, AdminCallback callback) {
+  Request request;
+  request.mutable_get_status();
+  call_all(request, timeouts, [=, this](const Result<proto::AdminReply>& all) {
+    if (!all) return callback(all);
+    Request query;
+    query.mutable_get_upgrade_status();
+    cells_.call_cell(kRootCell, query, timeouts, [=](Result<proto::AdminReply> reply) {
+      if (reply) {
+        *reply->mutable_upgrade_status()->mutable_versions() = all->status().versions();
+        *reply->mutable_silent_cells() = all->silent_cells();
+      }
+      callback(std::move(reply));
+    });
   });
 }
 

@@ -32,6 +32,7 @@ class ClusterAdmin {
   void call_all(const proto::AdminRequest& request, const CallTimeouts& timeouts,
                 AdminCallback callback);
   void fetch_status(const CallTimeouts& timeouts, AdminCallback callback);
+  void fetch_upgrade(const CallTimeouts& timeouts, AdminCallback callback);
   void check_stop(const proto::CheckStop& selection, const CallTimeouts& timeouts,
                   AdminCallback callback);
   void find_gateway(const proto::AdminRequest& request, const CallTimeouts& timeouts,

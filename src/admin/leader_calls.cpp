@@ -58,7 +58,8 @@ std::optional<Error> LeaderCalls::find_failure(const Call& call) const {
   if (!session_check_) return session_check_.error();
   const MonotonicTime now = runtime_.get_time();
   const CallTimeouts& timeouts = call.timeouts;
-  const bool is_overdue = now - call.start_time > timeouts.reply;
+  const bool is_overdue = now - call.start_time > timeouts.reply ||
+                          (now > timeouts.deadline && now - call.start_time > kPollInterval);
   if (absence_start_time_) {
     const MonotonicTime wait_start_time = timeouts.includes_earlier_calls
                                               ? *absence_start_time_
@@ -68,8 +69,11 @@ std::optional<Error> LeaderCalls::find_failure(const Call& call) const {
       return handlers_.describe_failure(error);
   }
   if (!is_overdue) return std::nullopt;
-  return handlers_.describe_failure({ErrorCode::kTimeout, "the leader has not answered within " +
-                                                              format_duration(timeouts.reply)});
+  return handlers_.describe_failure(
+      {ErrorCode::kTimeout, "the leader has not answered within " +
+                                format_duration(std::min<Duration>(
+                                    timeouts.reply, std::chrono::ceil<std::chrono::milliseconds>(
+                                                        now - call.start_time)))});
 }
 
 void LeaderCalls::expire_calls() {

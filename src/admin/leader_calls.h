@@ -18,6 +18,8 @@ struct CallTimeouts {
   // Whether that time includes what earlier calls have waited, so that a silent cell delays only
   // the first of them.
   bool includes_earlier_calls = false;
+  // Ends all calls of an operation that needs several.
+  MonotonicTime deadline = MonotonicTime::max();
 };
 
 // The administrative requests to one cell's leader. Each is repeated in each new session; the

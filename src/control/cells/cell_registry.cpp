@@ -186,10 +186,11 @@ proto::CellList CellRegistry::list_cells() const {
     const auto record = state.directory.cells.find(CellId{number});
     summary.set_is_removed(record != state.directory.cells.end() && record->second.is_removed);
     const proto::CellReport* report = find_report(CellId{number});
+    if (const auto cell = cells_.find(CellId{number}); cell != cells_.end())
+      *summary.mutable_load() = cell->second.last_report.load();
     if (report == nullptr) continue;
     const bool is_root = CellId{number} == kRootCell;
     summary.set_is_reporting(true);
-    *summary.mutable_load() = report->load();
     summary.set_has_settings(is_root || has_settings(report->settings(), state.settings));
     summary.set_has_revocations(
         is_root || find_unreported_revocations(*report, revocations).ByteSizeLong() == 0);
