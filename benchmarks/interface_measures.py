@@ -70,10 +70,10 @@ def run_nbd_job(uri: str, job: Job, seconds: float) -> Figures:
     return run_fio(uri, pattern, job.block_size or "4k", job.depth, *options)
 
 
-def run_bench_job(cluster: Cluster, job: Job, seconds: float) -> Figures:
+def run_bench_job(cluster: Cluster, job: Job, seconds: float, *options: object) -> Figures:
     pattern = "sequential" if job.is_sequential() else "realistic" if job.is_skewed else "random"
     return cluster.run_bench(
-        seconds, "--volume", "main", "--prefilled", "--pattern", pattern,
+        seconds, "--volume", "main", "--prefilled", "--pattern", pattern, *options,
         "--write-fraction", job.write_percent / 100, "--unaligned-fraction", 0,
         *(("--block-size", job.block_size.upper()) if job.block_size else ("--profile", "mixed")),
         *(("--rate", job.rate) if job.rate else ("--queue-depth", job.depth)))
@@ -123,6 +123,35 @@ class InterfaceBenchmark:
             print_figures("native_unaligned_qd1", cluster.run_bench(
                 self.options.seconds, "--volume", "main", "--prefilled",
                 "--unaligned-fraction", 1, "--queue-depth", 1), *LATENCY)
+
+    def run_guest_jobs(self, transport: str) -> None:
+        with start_cluster(self.options.buddy, self.options.directory, "--servers", 3) as cluster:
+            cluster.create_volume("main", self.size_bytes)
+            cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
+            attachment = cluster.query("volume", "attach", "main", "--name", "guest",
+                                       "--transport", transport)
+            endpoints = cluster.directory / "endpoints"
+            endpoints.write_text(attachment.get("export") or f"main={attachment['socket']}")
+            address = f"unix:{cluster.directory}/nbd.sock" if transport == "nbd" else transport
+            for job in self.jobs:
+                if job is PACED:
+                    time.sleep(SETTLE_SECONDS)
+                seconds = self.get_seconds(job)
+                meter = CostMeter(cluster)
+                # A final verification would count as the job's cost.
+                figures = run_bench_job(cluster, job, seconds, "--force", "--verify", "none",
+                                        "--gateway", address, "--endpoints", endpoints)
+                costs = meter.get_costs(figures["iops"] * seconds)
+                print_figures(f"guest_{job.name}", figures | costs, *job.keys, *costs)
+            cluster.run_bench(0, "--volume", "main", "--prefilled", "--force", "--verify", "all")
+
+    def measure_vhost_user(self) -> None:
+        """the jobs of `nbd` through vhost-user-blk, with `buddy bench` as the guest"""
+        self.run_guest_jobs("vhost-user")
+
+    def measure_bench_nbd(self) -> None:
+        """the same as `vhost_user` through NBD, for a comparison with one load generator"""
+        self.run_guest_jobs("nbd")
 
     def measure_fio(self) -> None:
         """fio's own limits: the jobs of `nbd` against nbdkit, with one copy in memory"""

@@ -25,6 +25,7 @@ Scope get_scope(const Request& request) {
     case Request::kListCells:
     case Request::kRemoveCell:
     case Request::kLocateVolumes:
+    case Request::kOpenSocket:
     // Without a name, these only get their error.
     case Request::kShowVolume:
     case Request::kResizeVolume:
@@ -87,6 +88,8 @@ std::string get_subject_volume(const Request& request) {
   switch (request.command_case()) {
     case Request::kShowVolume:
       return request.show_volume().name();
+    case Request::kCheckSockets:
+      return request.check_sockets().name();
     case Request::kResizeVolume:
       return request.resize_volume().name();
     case Request::kDeleteVolume:

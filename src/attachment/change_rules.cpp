@@ -34,13 +34,16 @@ class ChangeRules {
               const ChangeContext& context)
       : table_(table), volume_name_(volume_name), context_(context) {}
 
+  Entry* find_token(const std::string& token) {
+    return find_entry(
+        [&](const Entry& entry) { return entry.kind() == Entry::TOKEN && entry.token() == token; });
+  }
+
   // A2, A3 and B9.
   Outcome open_token(const Change::OpenToken& request) {
     const Peer& peer = request.peer();
     RETURN_IF_ERROR(validate_gateway_name(peer.gateway()));
-    Entry* entry = find_entry([&](const Entry& other) {
-      return other.kind() == Entry::TOKEN && other.token() == request.token();
-    });
+    Entry* entry = find_token(request.token());
     if (entry == nullptr) {
       return make_error(ErrorCode::kFenced,
                         "volume '{0}' has no attachment with this token or tag, which may have "
@@ -547,7 +550,7 @@ Outcome apply_change(proto::AttachmentTable& table, const Change& change,
   ChangeRules rules(table, change.volume_name(), context);
   switch (change.kind_case()) {
     case Change::kInspect:
-      return nullptr;
+      return rules.find_token(change.inspect().token());
     case Change::kOpenToken:
       return rules.open_token(change.open_token());
     case Change::kOpenName:

@@ -95,10 +95,11 @@ std::vector<BenchThread> distribute_volumes(const BenchOptions& options) {
 }
 
 // The function owns its client.
-BenchWorker::AttachFunction create_attach_function(const BenchPlan& plan, BenchContext& context) {
+BenchWorker::AttachFunction create_attach_function(const BenchPlan& plan, EventLoop& loop,
+                                                   BenchContext& context) {
   if (plan.options.gateway) {
     return std::bind_front(&GatewayClient::open_volume,
-                           std::make_shared<GatewayClient>(context.runtime, *plan.options.gateway));
+                           std::make_shared<GatewayClient>(loop, *plan.options.gateway));
   }
   ClientOptions client_options = plan.client_options;
   client_options.on_request_sent = [&](Duration wait) {
@@ -112,7 +113,7 @@ BenchWorker::AttachFunction create_attach_function(const BenchPlan& plan, BenchC
 
 void run_worker(const BenchPlan& plan, BenchThread& thread, EventLoop& loop,
                 BenchContext& context) {
-  BenchWorker worker(context, create_attach_function(plan, context), plan.options,
+  BenchWorker worker(context, create_attach_function(plan, loop, context), plan.options,
                      std::move(thread.names), std::move(thread.rates));
   // The loop keeps running while it waits for the start, because attachments need keep-alives.
   std::unique_ptr<Timer> start_timer = loop.create_timer([&] {

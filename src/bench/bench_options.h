@@ -48,6 +48,8 @@ struct ProbeOptions {
 struct GatewayTarget {
   std::string address;
   std::map<std::string, Endpoint> endpoints;  // By volume name.
+  // The same. A volume with a vhost-user socket needs no address and no token.
+  std::map<std::string, std::string> sockets;
 };
 
 struct BenchOptions {

@@ -2,28 +2,26 @@
 
 #include <utility>
 
-#include "client/completion_queue.h"
+#include "bench/gateway_volume.h"
+#include "bench/vhost_user_volume.h"
 #include "frontend/nbd/nbd_client_connection.h"
 
 namespace buddy {
 namespace {
 
-class GatewayVolume final : public AttachedVolume {
+class NbdVolume final : public GatewayVolume {
  public:
-  GatewayVolume(Runtime& runtime, const std::string& address, const Endpoint& endpoint,
-                Callback<void> on_opened)
-      : info_{.id = endpoint.volume},
+  NbdVolume(Runtime& runtime, const std::string& address, const Endpoint& endpoint,
+            Callback<void> on_opened)
+      : GatewayVolume(runtime, endpoint.volume),
         on_opened_(std::move(on_opened)),
-        completions_(runtime, [](std::function<void()>& complete) { complete(); }),
         connection_(std::make_unique<NbdClientConnection>(
             runtime.connect(address), format_endpoint(endpoint),
             NbdClientConnection::Handlers{
-                .on_opened = std::bind_front(&GatewayVolume::handle_open, this),
-                .get_data_bytes = std::bind_front(&GatewayVolume::get_reply_bytes, this),
-                .on_reply = std::bind_front(&GatewayVolume::handle_reply, this),
-                .on_closed = std::bind_front(&GatewayVolume::handle_close, this)})) {}
-
-  VolumeInfo get_info() const override { return info_; }
+                .on_opened = std::bind_front(&NbdVolume::handle_open, this),
+                .get_data_bytes = std::bind_front(&NbdVolume::get_reply_bytes, this),
+                .on_reply = std::bind_front(&NbdVolume::handle_reply, this),
+                .on_closed = std::bind_front(&NbdVolume::handle_close, this)})) {}
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
     send_request(
@@ -34,22 +32,7 @@ class GatewayVolume final : public AttachedVolume {
   void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) override {
     const nbd::RequestHeader header{
         .command = nbd::kWrite, .offset_bytes = offset_bytes, .length_bytes = data.size()};
-    send_request(header, std::move(data),
-                 {.callback = [callback = std::move(callback)](const Result<Buffer>& reply) {
-                   callback(reply.map([](const Buffer&) {}));
-                 }});
-  }
-
-  void write_zeroes(uint64_t, uint64_t, Callback<void> callback) override {
-    refuse_request("write_zeroes", std::move(callback));
-  }
-
-  void provision_zeroes(uint64_t, uint64_t, Callback<void> callback) override {
-    refuse_request("provision_zeroes", std::move(callback));
-  }
-
-  void get_block_status(uint64_t, uint64_t, Callback<std::vector<BlockStatus>> callback) override {
-    refuse_request("get_block_status", std::move(callback));
+    send_request(header, std::move(data), {.callback = discard_data(std::move(callback))});
   }
 
   // The command has no reply, so the gateway's close completes it.
@@ -64,20 +47,6 @@ class GatewayVolume final : public AttachedVolume {
     uint64_t reply_bytes = 0;
     Callback<Buffer> callback;
   };
-
-  template <typename Value>
-  void complete_later(Callback<Value> callback, std::type_identity_t<Result<Value>> result) {
-    completions_.push([callback = std::move(callback), result = std::move(result)]() mutable {
-      callback(std::move(result));
-    });
-  }
-
-  template <typename Value>
-  void refuse_request(const char* name, Callback<Value> callback) {
-    complete_later(std::move(callback),
-                   make_error(ErrorCode::kInvalidArgument,
-                              "the bench does not support {} through a gateway", name));
-  }
 
   void send_request(nbd::RequestHeader header, Buffer data, Request request) {
     if (!connection_) return complete_later(std::move(request.callback), tl::unexpected(error_));
@@ -113,11 +82,9 @@ class GatewayVolume final : public AttachedVolume {
     connection_.reset();
   }
 
-  VolumeInfo info_;
   Callback<void> on_opened_;
   std::map<uint64_t, Request> requests_;  // By cookie.
   uint64_t last_cookie_ = 0;
-  CompletionQueue<std::function<void()>> completions_;
   // Null once it has closed with `error_`.
   std::unique_ptr<NbdClientConnection> connection_;
   Error error_{};
@@ -126,12 +93,16 @@ class GatewayVolume final : public AttachedVolume {
 }  // namespace
 
 void GatewayClient::open_volume(const std::string& name, Callback callback) {
-  opening_volumes_[name] = std::make_shared<GatewayVolume>(
-      runtime_, target_.address, target_.endpoints.at(name),
-      [this, name, callback = std::move(callback)](const Result<>& outcome) {
-        const auto volume = std::move(opening_volumes_.extract(name).mapped());
-        callback(outcome.map([&] { return std::shared_ptr(volume); }));
-      });
+  const auto on_opened = [this, name, callback = std::move(callback)](const Result<>& outcome) {
+    const auto volume = std::move(opening_volumes_.extract(name).mapped());
+    callback(outcome.map([&] { return std::shared_ptr(volume); }));
+  };
+  const Endpoint& endpoint = target_.endpoints.at(name);
+  const auto socket = target_.sockets.find(name);
+  opening_volumes_[name] =
+      socket == target_.sockets.end()
+          ? std::make_shared<NbdVolume>(loop_, target_.address, endpoint, on_opened)
+          : open_vhost_user_volume(loop_, socket->second, endpoint.volume, on_opened);
 }
 
 }  // namespace buddy

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/socket_requests.h"
 #include "attachment/endpoint.h"
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
@@ -45,6 +46,9 @@ class AttachmentCommand : public AdminCommand {
   Result<> change_and_print(const proto::AttachmentChange& change, const std::string& message) {
     const auto result = get_client().change_attachments(volume_name_, change);
     RETURN_IF_ERROR(result);
+    if (change.has_detach() || change.has_detach_gateway()) {
+      remove_ended_sockets(get_client(), volume_name_);
+    }
     if (!is_json()) {
       fmt::print("{}\n", message);
       return {};
@@ -65,6 +69,8 @@ class AttachCommand : public AttachmentCommand {
         .set_required();
     add_name_option(options, "--gateway", gateway_,
                     "The gateway that serves it, if there are several");
+    options.add("--transport", transport_,
+                "nbd prints a URI, and vhost-user the path of a socket on the gateway's host");
     add_name_option(options, "--replace", replaced_name_,
                     "Detach this attachment in the same step");
     add_name_option(
@@ -77,7 +83,11 @@ class AttachCommand : public AttachmentCommand {
                      "can then overwrite each other");
   }
 
-  Result<> check_arguments() const override { return validate_attachment_name(name_); }
+  Result<> check_arguments() const override {
+    if (transport_ == "nbd" || transport_ == "vhost-user") return validate_attachment_name(name_);
+    return make_error(ErrorCode::kInvalidArgument, "--transport {:?}: expected nbd or vhost-user",
+                      transport_);
+  }
 
   Result<> execute() override {
     proto::AdminRequest request;
@@ -91,16 +101,22 @@ class AttachCommand : public AttachmentCommand {
     const proto::Attachment& attachment = result->attachment();
     const std::string export_name =
         format_endpoint({volume_name_, VolumeId{volume->volume().id()}, attachment.token()});
-    const std::string uri = format_uri(gateway->address(), export_name);
+    if (!replaced_name_.empty()) remove_ended_sockets(get_client(), volume_name_);
+    const bool is_nbd = transport_ == "nbd";
+    const Result<std::string> address =
+        is_nbd ? format_uri(gateway->address(), export_name)
+               : open_socket(get_client(), gateway->name(), export_name);
+    if (!address) return tl::unexpected(address.error());
     if (!is_json()) {
-      fmt::print("{}\n", uri);
+      fmt::print("{}\n", *address);
       return {};
     }
-    print_json({{"uri", uri},
-                {"export", export_name},
-                {"name", attachment.name()},
-                {"gateway", gateway->name()},
-                {"role", get_role_name(attachment.role())}});
+    nlohmann::ordered_json json = {{is_nbd ? "uri" : "socket", *address}};
+    if (is_nbd) json["export"] = export_name;
+    json["name"] = attachment.name();
+    json["gateway"] = gateway->name();
+    json["role"] = get_role_name(attachment.role());
+    print_json(json);
     return {};
   }
 
@@ -131,6 +147,7 @@ class AttachCommand : public AttachmentCommand {
 
   std::string name_;
   std::string gateway_;
+  std::string transport_ = "nbd";
   std::string replaced_name_;
   std::string source_name_;
   bool is_shared_ = false;
@@ -244,8 +261,8 @@ class ForgetClientsCommand : public Command {
   std::vector<std::string> arguments_;
 };
 
-const CommandRegistration<AttachCommand> kAttach("volume attach",
-                                                 "Give a client its own export, and print the URI");
+const CommandRegistration<AttachCommand> kAttach(
+    "volume attach", "Give a client its own export or socket, and print it");
 const CommandRegistration<DetachCommand> kDetach("volume detach", "Take a volume from a client");
 const CommandRegistration<AllowHandoverCommand> kAllowHandover(
     "volume allow-handover", "Let a VM that uses the bare name migrate");

@@ -59,6 +59,29 @@ Result<GatewayTarget> read_gateway_target(const std::string& address, const std:
   return target;
 }
 
+Result<GatewayTarget> read_socket_target(const std::string& config_path, const std::string& path) {
+  const auto words = read_names(path);
+  RETURN_IF_ERROR(words);
+  const auto admin = AdminClient::connect(config_path);
+  RETURN_IF_ERROR(admin);
+  GatewayTarget target;
+  for (const std::string& word : *words) {
+    const size_t separator = word.find('=');
+    if (separator == std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has {:?}, expected VOLUME=SOCKET", path,
+                        word);
+    }
+    const std::string name = word.substr(0, separator);
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(name);
+    const auto reply = (*admin)->call(request);
+    RETURN_IF_ERROR(reply);
+    target.endpoints[name] = {name, VolumeId{reply->volume().id()}};
+    target.sockets[name] = word.substr(separator + 1);
+  }
+  return target;
+}
+
 Result<> create_volumes(const std::string& config_path, const std::vector<std::string>& names,
                         uint64_t size_bytes) {
   const auto admin = AdminClient::connect(config_path);
@@ -103,9 +126,11 @@ class BenchCommand : public Command {
         "--force", bench_.is_forced,
         "Overwrite data that bench did not write, and fence any other attached client");
     options.add("--gateway", gateway_address_,
-                "Send the load over NBD to unix:PATH or HOST:PORT. Needs --endpoints and --force");
+                "Send the load over NBD to unix:PATH or HOST:PORT, or over vhost-user. Needs "
+                "--endpoints and --force");
     options.add_path("--endpoints", endpoints_path_,
-                     "File with each volume's export from `buddy volume attach --json`");
+                     "File with each volume's export from `buddy volume attach --json`, or with "
+                     "VOLUME=SOCKET for vhost-user");
     options.add_flag("--prefill", bench_.should_prefill, "Write every volume completely first");
     options.add_flag("--prefilled", bench_.is_prefilled, "Require the data of an earlier prefill");
   }
@@ -198,7 +223,9 @@ class BenchCommand : public Command {
       bench_.affected_volumes = std::move(*names);
     }
     if (!gateway_address_.empty()) {
-      auto target = read_gateway_target(gateway_address_, endpoints_path_);
+      auto target = gateway_address_ == "vhost-user"
+                        ? read_socket_target(global.config_path, endpoints_path_)
+                        : read_gateway_target(gateway_address_, endpoints_path_);
       RETURN_IF_ERROR(target);
       bench_.gateway = std::move(*target);
     }

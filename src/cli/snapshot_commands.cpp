@@ -6,6 +6,7 @@
 #include "admin/admin_json.h"
 #include "admin/reply_merge.h"
 #include "admin/snapshot_requests.h"
+#include "admin/socket_requests.h"
 #include "cli/admin_command.h"
 #include "cli/volume_size.h"
 #include "command_line/output.h"
@@ -57,6 +58,7 @@ class RollbackCommand : public SnapshotCommand {
   Result<> execute() override {
     const auto reply = get_client().roll_back_volume(path_, is_forced_);
     RETURN_IF_ERROR(reply);
+    if (is_forced_) remove_ended_sockets(get_client(), reply->volume().name());
     if (!print_if_json(reply->volume())) {
       fmt::print("Rolled {} back to {}.\n", reply->volume().name(), path_);
     }

@@ -41,6 +41,9 @@ struct ClientOptions {
   std::string gateway_name;
   // Where its clients connect, for the URI of `buddy volume attach`.
   std::string gateway_address;
+  // Optional. Serves a command's request to a gateway, as Gateway::update_sockets does. It runs on
+  // the thread that talks to the controllers, and so must the callback.
+  std::function<void(const std::string&, std::function<void(Result<std::string>)>)> update_sockets;
   // Optional. Gets the time for which each request waited in this client, until its last part left.
   std::function<void(Duration)> on_request_sent;
   // Optional. Returns how long the request that is being submitted has waited for this client's

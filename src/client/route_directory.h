@@ -13,6 +13,7 @@
 #include "client/client.h"
 #include "client/completion_queue.h"
 #include "client/route_source.h"
+#include "common/lifetime.h"
 #include "rpc/controller_connection.h"
 #include "rpc/health.pb.h"
 
@@ -75,6 +76,7 @@ class RouteDirectory {
   // Fails the lookups and the listing that another cluster has answered.
   void refuse_answers(const proto::RouteUpdate& update);
   void handle_frame(Frame& frame);
+  void handle_socket_request(const Frame& frame);
   void handle_standby_frame(Frame& frame);
   void handle_route(const proto::Route& route);
   void handle_answer(const std::string& name, const Result<Answer>& answer);
@@ -93,6 +95,7 @@ class RouteDirectory {
   const std::string zone_;
   const Duration timeout_;
   const std::function<Duration()> get_submit_delay_;
+  const decltype(ClientOptions::update_sockets) update_sockets_;
   const Handlers handlers_;
 
   absl::btree_set<VolumeId> subscriptions_;
@@ -120,6 +123,7 @@ class RouteDirectory {
   std::unique_ptr<Timer> report_timer_;  // Only in a gateway.
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<ControllerConnection> connection_;
+  Lifetime lifetime_;
 };
 
 Error make_unknown_volume_error(const std::string& name);

@@ -224,7 +224,7 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   table.read_addresses("listen", options.listen_addresses, /*is_unix_allowed=*/true);
   table.read_duration("io_timeout", options.client.io_timeout);
   if (options.client.io_timeout == 0s) table.reject("io_timeout", "must be above 0");
-  table.read("socket_group_access", config.is_group_access_enabled);
+  table.read("socket_group_access", options.has_group_access);
   table.read_path("state_directory", options.state_directory);
   table.read("direct_clients", options.direct_clients);
   for (const auto& [key, replacement] : kRemovedGatewayKeys) {
@@ -337,6 +337,10 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
               config.options.client.gateway_name, get_role_name(principal.role), principal.name));
     }
     config.options.client.gateway_address = select_gateway_address(config.options.listen_addresses);
+    const auto nbd_path = get_unix_path(config.options.client.gateway_address);
+    config.options.socket_directory =
+        nbd_path ? std::filesystem::path(*nbd_path).parent_path()
+                 : std::filesystem::absolute(config.options.state_directory);
     // The markers must outlast a change of the machine's name.
     if (!name.empty()) config.options.state_name = name;
   };

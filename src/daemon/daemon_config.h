@@ -53,8 +53,6 @@ struct ControllerConfig : DaemonConfig {
 
 struct GatewayConfig : DaemonConfig {
   GatewayOptions options;
-  // Whether the process's group, and not only its user, may connect to the Unix sockets.
-  bool is_group_access_enabled = false;
 };
 
 struct EtcdConfig : DaemonConfig {

@@ -18,7 +18,7 @@ namespace {
 // Creates the directory of each Unix socket. A path that is too long for sockaddr_un is rewritten
 // to start from a descriptor of that directory, which must stay open.
 Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string>& addresses,
-                                                         bool is_group_access_enabled) {
+                                                         bool has_group_access) {
   std::vector<FileDescriptor> directories;
   for (std::string& address : addresses) {
     const std::filesystem::path path = get_unix_path(address).value_or("");
@@ -26,7 +26,7 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
     const bool is_new = !exists(absolute(path).parent_path());
     RETURN_IF_ERROR(create_private_directory(path.parent_path()));
     // The group may reach the socket, but not list the directory.
-    if (is_new && is_group_access_enabled && chmod(path.parent_path().c_str(), 0710) != 0) {
+    if (is_new && has_group_access && chmod(path.parent_path().c_str(), 0710) != 0) {
       return make_file_error("change the mode of", path.parent_path());
     }
     if (path.native().size() < sizeof(sockaddr_un::sun_path)) continue;
@@ -45,7 +45,7 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
   options.client.description =
       fmt::format("gateway {}, {}", options.client.gateway_name, describe_own_process());
   auto socket_directories =
-      prepare_socket_paths(options.listen_addresses, config.is_group_access_enabled);
+      prepare_socket_paths(options.listen_addresses, options.has_group_access);
   RETURN_IF_ERROR(socket_directories);
   RETURN_IF_ERROR(create_private_directory(options.state_directory));
   std::vector<std::string> replacement_address{get_replacement_address(options)};
@@ -72,7 +72,7 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
       replacement.start(gateway, replacement_address[0], std::move(predecessor), shut_down));
   for (const std::string& address : options.listen_addresses) {
     const auto path = get_unix_path(address);
-    if (path && config.is_group_access_enabled && chmod(path->c_str(), 0660) != 0) {
+    if (path && options.has_group_access && chmod(path->c_str(), 0660) != 0) {
       return make_file_error("change the mode of", *path);
     }
   }

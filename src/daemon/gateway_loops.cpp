@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/checksum.h"
 #include "common/log.h"
+#include "frontend/exports/export_name.h"
 
 namespace buddy {
 namespace {
@@ -39,6 +40,7 @@ void post_callback(Runtime& loop, std::function<void()> callback) {
 GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
     : main_loop_(main_loop), routes_(main_loop, post_callback), options_(std::move(options)) {
   options_.loop_group = this;
+  options_.client.update_sockets = std::bind_front(&GatewayLoops::update_sockets, this);
   options_.client.shared_routes = &routes_;
   options_.client.shared_rate_limits = std::make_shared<SharedRateLimits>();
 }
@@ -48,7 +50,8 @@ Result<> GatewayLoops::start() {
   GatewayOptions options = options_;
   for (options.loop_index = 1; options.loop_index < kLoopCount; ++options.loop_index) {
     std::error_code error;
-    if (std::filesystem::exists(get_state_file_path(options, "markers"), error)) {
+    if (std::filesystem::exists(get_state_file_path(options, "markers"), error) ||
+        std::filesystem::exists(get_state_file_path(options, "sockets"), error)) {
       ensure_started(options.loop_index);
     }
   }
@@ -76,14 +79,23 @@ Result<> GatewayLoops::take_over(RecordSender send, std::vector<ReplacementRecor
                                  std::function<void()> on_finished) {
   // Loop 0 gets the handshakes.
   std::map<size_t, std::vector<proto::AnnouncedGroup>> groups_by_loop{{0, {}}};
-  for (const auto& [message, descriptors] : records) {
-    if (message.has_group()) groups_by_loop[message.loop_index()].push_back(message.group());
+  const auto sockets_by_loop =
+      std::make_shared<std::array<std::vector<ReplacementRecord>, kLoopCount>>();
+  for (ReplacementRecord& record : records) {
+    const uint32_t index = record.message.loop_index();
+    if (record.message.has_group()) groups_by_loop[index].push_back(record.message.group());
+    if (!record.message.has_vhost_user_socket()) continue;
+    groups_by_loop.try_emplace(index);
+    sockets_by_loop->at(index).push_back(std::exchange(record, {}));
   }
   const auto count_finish = make_barrier(groups_by_loop.size(), std::move(on_finished));
   for (const auto& [index, groups] : groups_by_loop) {
     Member& member = members_.at(index);
     member.on_started = [=, &member, index = index, groups = groups] {
       member.gateway->take_over({*member.loop, std::bind_front(send, index)}, groups, count_finish);
+      for (ReplacementRecord& socket : sockets_by_loop->at(index)) {
+        member.gateway->handle_replacement_record(std::move(socket));
+      }
     };
   }
   RETURN_IF_ERROR(start());
@@ -104,7 +116,7 @@ void GatewayLoops::deliver_record(ReplacementRecord record) {
       member.gateway->handle_replacement_record({message});
     });
   }
-  const bool is_handshake = message.has_connection() && message.connection().group_id() == 0;
+  const bool is_handshake = message.connection().has_nbd() && message.connection().group_id() == 0;
   Member& member = members_.at(is_handshake ? 0 : message.loop_index());
   CHECK(member.loop != nullptr);
   member.loop->post([&member, shared = std::make_shared<ReplacementRecord>(std::move(record))] {
@@ -152,9 +164,24 @@ bool GatewayLoops::try_move_connection(size_t source_index, Stream& stream,
   return true;
 }
 
+void GatewayLoops::update_sockets(const std::string& name, Client::Callback<std::string> callback) {
+  const size_t index = get_loop_index(get_volume_name(name));
+  if (is_stopping_ || is_being_replaced_ || !ensure_started(index)) {
+    return callback(
+        make_error(ErrorCode::kUnavailable, "the gateway's loop {} does not run", index));
+  }
+  Member& member = members_[index];
+  member.loop->post([=, this, &member] {
+    member.gateway->update_sockets(name, [=, this](const Result<std::string>& result) {
+      main_loop_.post([=] { callback(result); });
+    });
+  });
+}
+
 Result<> GatewayLoops::start_on(EventLoop& loop, size_t index) {
   GatewayOptions options = options_;
   options.loop_index = index;
+  options.descriptor_loop = &loop;
   auto gateway = start_gateway(loop, options);
   RETURN_IF_ERROR(gateway);
   members_[index].loop = &loop;

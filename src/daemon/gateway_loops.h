@@ -9,8 +9,9 @@
 namespace buddy {
 
 // Runs a gateway's loop 0 on the main thread, and starts each other loop for its first connection,
-// or at once if it has a marker file, whose processes may have exited.
-// Except for those of LoopGroup, the methods are for the main thread. See journal/gateway-loops.md.
+// or at once if it has state files: its sockets must listen, and its markers' processes may have
+// exited. Except for those of LoopGroup, the methods are for the main thread. See
+// journal/gateway-loops.md.
 class GatewayLoops final : public LoopGroup {
  public:
   static constexpr size_t kLoopCount = 8;
@@ -50,6 +51,8 @@ class GatewayLoops final : public LoopGroup {
     std::function<void()> on_started;
   };
 
+  // As in Gateway, on the loop of the volume that `name` starts with.
+  void update_sockets(const std::string& name, Client::Callback<std::string> callback);
   Result<> start_on(EventLoop& loop, size_t index);
   // Returns false if the loop cannot start.
   bool ensure_started(size_t index);

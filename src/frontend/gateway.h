@@ -1,6 +1,6 @@
 #pragma once
 
-// The NBD gateway: exports every volume under its name, and hides failovers from NBD clients.
+// The gateway: serves volumes over NBD and vhost-user-blk, and hides failovers from their clients.
 
 #include <functional>
 #include <memory>
@@ -12,6 +12,7 @@
 #include "common/result.h"
 #include "frontend/loop_group.h"
 #include "frontend/replacement/replacement_link.h"
+#include "runtime/async_descriptor.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -25,7 +26,12 @@ struct GatewayOptions {
   ClientOptions client{.io_timeout = 30min};
   // "unix:/path" or "host:port". NBD has no authentication, so prefer Unix sockets and loopback.
   std::vector<std::string> listen_addresses = {"unix:/run/buddy/nbd.sock"};
-  // Holds the markers and the cached routes, in files whose names start with state_name.
+  // Holds the vhost-user sockets.
+  std::string socket_directory;
+  // The members of the process's group may connect to its Unix sockets.
+  bool has_group_access = false;
+  // Holds the markers, the cached routes and the list of sockets, in files whose names start with
+  // state_name.
   std::string state_directory;
   std::string state_name = "default";
   // Wildcard patterns of the programs that are identified by their process. A relay must not match,
@@ -47,6 +53,8 @@ struct GatewayOptions {
   // Null with one loop.
   LoopGroup* loop_group = nullptr;
   size_t loop_index = 0;
+  // Null if the runtime has no descriptors, and so no vhost-user sockets.
+  DescriptorLoop* descriptor_loop = nullptr;
 };
 
 // The path of the file of loop `options.loop_index` with this extension.
@@ -70,10 +78,14 @@ class Gateway {
   // from start_gateway. The callback is ConnectionReceiver's.
   virtual void take_over(ReplacementLink link, const std::vector<proto::AnnouncedGroup>& groups,
                          std::function<void()> on_finished) = 0;
-  // From the other process of those two.
+  // From the other process of those two. A vhost-user socket must directly follow take_over.
   virtual void handle_replacement_record(ReplacementRecord record) = 0;
   virtual void handle_predecessor_exit() = 0;
 
+  // For an endpoint, gives its attachment a vhost-user socket, and returns the path. For a volume's
+  // name, removes the sockets of its ended attachments. Requires options.descriptor_loop. The
+  // callback may run inside this call.
+  virtual void update_sockets(const std::string& name, Client::Callback<std::string> callback) = 0;
   // Includes the native client's metrics.
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };

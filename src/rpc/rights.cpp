@@ -66,6 +66,8 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kCreateSnapshot:
     case Request::kDeleteSnapshot:
     case Request::kRollBackVolume:
+    case Request::kOpenSocket:
+    case Request::kCheckSockets:
       return Right::kManageVolumes;
     default:
       return Right::kAdminister;

@@ -147,6 +147,10 @@ class IoUringLoop final : public EventLoop {
     return create_accepted_stream(context_, std::move(socket));
   }
 
+  std::unique_ptr<AsyncDescriptor> adopt_descriptor(FileDescriptor descriptor) override {
+    return create_async_descriptor(context_, std::move(descriptor));
+  }
+
   ProcessState get_process_state(const ProcessId& process) override {
     return buddy::get_process_state(process);
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/result.h"
+#include "runtime/async_descriptor.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/runtime.h"
 
@@ -15,7 +16,7 @@ using ListenerSockets = std::map<std::string, FileDescriptor>;
 
 // The production runtime. Create, run and destroy it on one thread, and destroy every object that
 // it created first. Only `stop` and `post` may be called from other threads.
-class EventLoop : public Runtime {
+class EventLoop : public Runtime, public DescriptorLoop {
  public:
   // Runs callbacks until stop(). May be called again afterwards.
   virtual void run() = 0;

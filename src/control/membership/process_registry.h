@@ -30,6 +30,13 @@ class ProcessRegistry {
   void describe_processes(proto::ClusterStatus& status) const;
   // An empty `name` stands for the only gateway.
   Result<proto::ProcessStatus> find_gateway(const std::string& name) const;
+  // 0 unless the gateway is up.
+  ConnectionId find_gateway_connection(const std::string& name) const {
+    const auto entry = gateways_.find(name);
+    const bool is_up = entry != gateways_.end() && is_connected(entry->second);
+    return is_up ? entry->second.connection : ConnectionId{};
+  }
+  bool is_gateway(ConnectionId connection) const { return gateway_names_.contains(connection); }
   bool are_processes_known() const { return options_.are_processes_known; }
   bool has_library_client() const;
   // Whether each other controller is connected, and has reported a position that this log has.

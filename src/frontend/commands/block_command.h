@@ -7,6 +7,9 @@
 
 namespace buddy {
 
+// Charged to the memory budget for every command, which bounds their number.
+inline constexpr uint64_t kCommandOverheadBytes = 1 * kKiB;
+
 enum class BlockOperation : uint8_t {
   kRead,
   kWrite,

@@ -9,8 +9,6 @@
 namespace buddy {
 namespace {
 
-// Charged for every command, which bounds their number.
-constexpr uint64_t kCommandOverheadBytes = 1 * kKiB;
 constexpr size_t kMaxExtentCount = 8192;
 constexpr Duration kProgressCheckInterval = 500ms;
 // These apply only while other connections are starved of memory. The connections with the most

@@ -1,0 +1,61 @@
+# Serving vhost-user-blk
+
+## Problem
+
+Over NBD, every request of a guest crosses QEMU's block layer and a socket. libvirt 9.0 also cannot make an NBD disk
+reconnect, so a gateway's crash paused its guests.
+
+## Library or own code
+
+libvhost-user, libblkio and SPDK are not in Debian 12. DPDK's `rte_vhost` needs 14 other libraries and lacks the block
+layer. Both it and the other complete back end that we read have their own threads, whereas ordering, limits and fencing
+live on a volume's loop. So the back end is written on that loop, and shares `CommandExecutor`, `CommandQueue`,
+`MemoryBudget` and `ExportOpener` with NBD.
+
+## How a socket comes to exist
+
+The gateway has no port for commands, and the command may run on another host.
+
+| option | outcome |
+| --- | --- |
+| An NBD option on the gateway's own socket | Works only on the gateway's host |
+| A `transport` in the attachment table, which the gateway watches | Needs a watch per volume, gives gateways their tokens unasked, and the command would poll for the path |
+| The leader relays the command on the gateway's control connection | Chosen. The leader stores nothing, and the table does not know the transport |
+
+A detach is relayed to the gateways that follow the volume's route, and waits 250 ms at most, because a replacement often
+concerns a dead host. Each gateway also asks the primary at its start, when a connection ends, and once a minute. "No such
+volume" is also what a controller with an empty log says, so that answer alone removes no socket that has a guest.
+
+## One recovery path
+
+A timeout, a fence, `resize --reconnect`, a crash and a replacement of the gateway all end the same way: open a new
+generation, and read the requests in flight from the guest's queue again. No request is kept across generations, so the path
+that a crash needs is the one that runs most often. A replacement therefore waits for no request. The price is that of any
+resend: a shared writer's unacknowledged write may take effect twice.
+
+## A migration away from a dead gateway
+
+QEMU 7.2 completes such a migration, without the inflight region. The destination would take the used index as the next
+request, and so repeat completed requests from reused descriptors. Evacuating a host whose gateway is down is a likely
+action, so a documented limit was not enough.
+
+| option | outcome |
+| --- | --- |
+| Complete in order | Every read would wait for earlier writes, without end if one waits for space |
+| Derive the set from the histories of the two rings | The guest overwrites the available entry of a slow request |
+| Permute the available ring | A device must not write it |
+| Keep the heads in the used ring's entries beyond the used index | Chosen. Those are the device's, and as many as there are requests in flight. It costs up to three stores per request |
+
+The record's end is the available event index. SeaBIOS allocates no room for that field, so the record needs `EVENT_IDX`.
+It could replace the inflight region, except for the order and for such drivers.
+
+## Memory that the front end can truncate
+
+Requiring `F_SEAL_SHRINK` would refuse `memory-backend-file`, and a hugetlbfs page can be missing anyway. A `SIGBUS` handler
+instead replaces the mapping with zeros and sets a flag. The flag is checked between the copy of a payload and its
+submission, and before each completion.
+
+## Wrong guesses
+
+- The first libvirt guest never booted, and the firmware's limits on request sizes were suspected. It hung in the same place on
+  qemu-storage-daemon. The boot sector is loaded over code that TCG has already translated.

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/membership/process_registry.h"
+#include "control/routing/subscription_table.h"
+#include "rpc/admin.pb.h"
+
+namespace buddy {
+
+// Passes the requests about vhost-user sockets to gateways, which have no port for commands, and
+// returns their answers. Nothing is durable: the requests can be repeated, and each gateway stores
+// its own sockets.
+class SocketRelay {
+ public:
+  SocketRelay(const ClusterState& state, ConnectionTable& connections,
+              const ProcessRegistry& processes, const SubscriptionTable& subscriptions)
+      : state_(state),
+        connections_(connections),
+        processes_(processes),
+        subscriptions_(subscriptions) {}
+
+  static bool is_relayed(const proto::AdminRequest& request) {
+    return request.has_open_socket() || request.has_check_sockets();
+  }
+
+  // Replaces the connection's unanswered request.
+  void handle_request(ConnectionId connection, const proto::AdminRequest& request);
+  void handle_reply(ConnectionId gateway, const proto::AdminReply& reply);
+  void handle_closed_connection(ConnectionId connection);
+
+ private:
+  struct Call {
+    uint64_t request_id = 0;
+    std::set<ConnectionId> awaited_gateways;
+  };
+
+  Result<std::set<ConnectionId>> select_gateways(const proto::AdminRequest& request) const;
+  // Sends `reply` to the callers for which `gateway` was the last to answer.
+  void count_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
+                   proto::AdminReply reply);
+
+  const ClusterState& state_;
+  ConnectionTable& connections_;
+  const ProcessRegistry& processes_;
+  const SubscriptionTable& subscriptions_;
+  std::map<ConnectionId, Call> calls_;  // By caller.
+};
+
+}  // namespace buddy

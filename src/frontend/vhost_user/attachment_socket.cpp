@@ -1,0 +1,267 @@
+#include "frontend/vhost_user/attachment_socket.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include "common/checksum.h"
+#include "common/log.h"
+#include "frontend/vhost_user/socket_file.h"
+
+namespace buddy::vhost_user {
+namespace {
+
+// Further front ends wait in the listener's backlog.
+constexpr size_t kMaxConnectionCount = 4;
+// For an attachment that has ended while the command could not reach this gateway.
+constexpr Duration kCheckInterval = 60s;
+
+// The endpoint's text follows it.
+struct RecordHeader {
+  uint64_t size_bytes = 0;
+  uint64_t is_read_only = 0;
+};
+
+std::filesystem::path get_socket_path(const GatewayOptions& options, const Endpoint& endpoint) {
+  const uint64_t hash = compute_checksum(std::as_bytes(std::span(endpoint.token)));
+  return std::filesystem::path(options.socket_directory) / fmt::format("vhost-{:016x}", hash);
+}
+
+}  // namespace
+
+AttachmentSocket::AttachmentSocket(Context context, Endpoint endpoint)
+    : context_(std::move(context)),
+      endpoint_(std::move(endpoint)),
+      path_(get_socket_path(context_.gateway.options, endpoint_)),
+      disk_{.volume_name = endpoint_.volume_name},
+      check_timer_(
+          context_.gateway.runtime.create_timer([this] { add_check({.trusts_absence = true}); })) {}
+
+std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context& context,
+                                                                  const std::string& record) {
+  ByteSpan bytes = std::as_bytes(std::span(record));
+  RecordHeader header;
+  if (!consume_struct(bytes, header)) return nullptr;
+  std::optional<Endpoint> endpoint = parse_endpoint(record.substr(sizeof(header)));
+  if (!endpoint) return nullptr;
+  auto socket = std::make_unique<AttachmentSocket>(context, std::move(*endpoint));
+  socket->state_ = State::kInherited;
+  socket->disk_.size_bytes = header.size_bytes;
+  socket->disk_.is_read_only = header.is_read_only != 0;
+  return socket;
+}
+
+void AttachmentSocket::restore(std::optional<size_t> slot) {
+  state_ = State::kStored;
+  slot_ = slot ? *slot : context_.file.allocate_slot();
+  if (!slot) context_.file.store_record(slot_, encode_record());
+  // After a failure, each check tries again.
+  std::ignore = start_listening();
+  add_check({});
+}
+
+void AttachmentSocket::check_attachment(Client::Callback<void> callback) {
+  add_check({std::move(callback), /*trusts_absence=*/true});
+}
+
+void AttachmentSocket::handle_tick() {
+  if (volume_ != nullptr && volume_->get_info().is_closed) {
+    end({ErrorCode::kNotFound, fmt::format("volume '{}' has been deleted", disk_.volume_name)});
+  }
+  refresh_disk();
+  if (has_waiting_connections_) accept_connections();
+  for (const auto& connection : connections_) connection->announce_size();
+}
+
+void AttachmentSocket::shut_down() {
+  // A front end that has connected must get its handshake.
+  if (listener_ != nullptr) unlink(path_.c_str());
+  accept_connections();
+  listener_.reset();
+  is_released_ = true;
+  stop_checks({ErrorCode::kUnavailable, "the gateway stops"});
+  for (const auto& connection : connections_) connection->shut_down();
+}
+
+ReplacementRecord AttachmentSocket::hand_over() {
+  ReplacementRecord record;
+  record.message.set_vhost_user_socket(encode_record());
+  FileDescriptor copy(listener_ != nullptr ? fcntl(listener_->get(), F_DUPFD_CLOEXEC, 0) : -1);
+  if (copy.is_open()) record.descriptors.push_back(std::move(copy));
+  listener_.reset();
+  is_released_ = true;
+  stop_checks({ErrorCode::kUnavailable, "the gateway is being replaced"});
+  return record;
+}
+
+void AttachmentSocket::take_over(ReplacementRecord record) {
+  if (!record.descriptors.empty()) watch_listener(std::move(record.descriptors.front()));
+}
+
+void AttachmentSocket::list_connections_outside_groups(
+    std::vector<TransferableConnection*>& list) const {
+  for (const auto& connection : connections_) {
+    if (connection->is_outside_group()) list.push_back(connection.get());
+  }
+}
+
+void AttachmentSocket::adopt_connection(const std::shared_ptr<ConnectionGroup>& group,
+                                        ReplacementRecord record) {
+  FrontEndConnection& connection = add_connection(std::move(record.descriptors.at(0)));
+  connection.continue_transferred(group, std::move(record));
+}
+
+void AttachmentSocket::add_check(Check check) {
+  if (is_released_ || state_ == State::kEnded || state_ == State::kInherited) return;
+  checks_.push_back(std::move(check));
+  if (checks_.size() == 1) start_check();
+}
+
+void AttachmentSocket::start_check() {
+  if (volume_ != nullptr) return inspect_token();
+  context_.gateway.client.reopen_volume(
+      endpoint_.volume_name, endpoint_.volume,
+      lifetime_.guard([this](const Result<std::shared_ptr<OpenVolume>>& volume) {
+        if (!volume) return fail_check(volume.error());
+        if ((*volume)->get_info().id != endpoint_.volume) {
+          return fail_check({ErrorCode::kNotFound,
+                             fmt::format("volume '{}' has been replaced", disk_.volume_name)});
+        }
+        volume_ = *volume;
+        inspect_token();
+      }));
+}
+
+void AttachmentSocket::inspect_token() {
+  proto::AttachmentChange change;
+  change.mutable_inspect()->set_token(endpoint_.token);
+  volume_->change_attachments(
+      change, lifetime_.guard(std::bind_front(&AttachmentSocket::handle_inspection, this)));
+}
+
+void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& result) {
+  if (is_released_ || state_ == State::kEnded) return;
+  if (!result) return fail_check(result.error());
+  if (!result->has_attachment()) {
+    return end({ErrorCode::kFenced,
+                fmt::format("the attachment of volume '{}' has ended", disk_.volume_name)});
+  }
+  if (state_ == State::kUnconfirmed) {
+    state_ = State::kStored;
+    slot_ = context_.file.allocate_slot();
+    disk_.size_bytes = volume_->get_info().size_bytes;
+    disk_.is_read_only = result->attachment().is_read_only();
+    context_.file.store_record(slot_, encode_record());
+  }
+  const Result<> listening = start_listening();
+  if (!listening || !checks_.front().callback) return finish_check(listening);
+  context_.file.verify_file();
+  context_.file.call_when_durable(
+      lifetime_.guard(std::bind_front(&AttachmentSocket::finish_check, this)));
+}
+
+// A key without self-attach loses its right to a volume with its last attachment there.
+void AttachmentSocket::fail_check(const Error& error) {
+  if (is_released_ || state_ == State::kEnded) return;
+  const bool is_absent =
+      error.code == ErrorCode::kNotFound || error.code == ErrorCode::kUnauthenticated;
+  const Check& check = checks_.front();
+  if (state_ == State::kUnconfirmed ||
+      (is_absent && check.trusts_absence && (check.callback || connections_.empty()))) {
+    return end(error);
+  }
+  finish_check(tl::unexpected(error));
+}
+
+void AttachmentSocket::finish_check(const Result<>& result) {
+  if (is_released_ || state_ == State::kEnded) return;
+  const Check check = std::move(checks_.front());
+  checks_.pop_front();
+  check_timer_->start(add_jitter(context_.gateway.runtime, kCheckInterval));
+  if (!checks_.empty()) start_check();
+  if (check.callback) check.callback(result);
+}
+
+void AttachmentSocket::end(const Error& reason) {
+  if (is_released_ || state_ == State::kEnded) return;
+  if (std::exchange(state_, State::kEnded) == State::kStored) {
+    log_event(LogLevel::kInfo, "vhost_user_socket_removed", "reason={:?}", reason.message);
+    unlink(path_.c_str());
+    context_.file.free_slot(slot_);
+  }
+  listener_.reset();
+  for (const auto& connection : connections_) connection->refuse_requests(reason);
+  stop_checks(reason);
+  context_.on_changed();
+}
+
+void AttachmentSocket::stop_checks(const Error& reason) {
+  for (const Check& check : std::exchange(checks_, {})) {
+    if (check.callback) check.callback(tl::unexpected(reason));
+  }
+}
+
+const DiskProperties& AttachmentSocket::refresh_disk() {
+  if (volume_ == nullptr || state_ != State::kStored || is_released_) return disk_;
+  const uint64_t size_bytes = volume_->get_info().size_bytes;
+  if (std::exchange(disk_.size_bytes, size_bytes) != size_bytes)
+    context_.file.store_record(slot_, encode_record());
+  return disk_;
+}
+
+std::string AttachmentSocket::encode_record() const {
+  const RecordHeader header{disk_.size_bytes, disk_.is_read_only ? 1U : 0U};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) +
+         format_endpoint(endpoint_);
+}
+
+Result<> AttachmentSocket::start_listening() {
+  if (std::error_code error; listener_ != nullptr && exists(path_, error)) return {};
+  const GatewayOptions& options = context_.gateway.options;
+  Result<FileDescriptor> listener = listen_at_path(path_, options.has_group_access ? 0660 : 0600,
+                                                   context_.gateway.runtime.generate_random());
+  if (!listener) {
+    log_event(LogLevel::kError, "vhost_user_listen_failed", "volume={} error={:?}",
+              disk_.volume_name, listener.error().message);
+    return tl::unexpected(listener.error());
+  }
+  watch_listener(std::move(*listener));
+  return {};
+}
+
+void AttachmentSocket::watch_listener(FileDescriptor listener) {
+  listener_ = context_.loop.adopt_descriptor(std::move(listener));
+  listener_->watch_input([this] { accept_connections(); });
+}
+
+void AttachmentSocket::accept_connections() {
+  has_waiting_connections_ = listener_ != nullptr;
+  while (has_waiting_connections_ && connections_.size() < kMaxConnectionCount) {
+    FileDescriptor socket(accept4(listener_->get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket.is_open()) {
+      has_waiting_connections_ = errno != EAGAIN;
+      return;
+    }
+    add_connection(std::move(socket));
+  }
+}
+
+FrontEndConnection& AttachmentSocket::add_connection(FileDescriptor socket) {
+  const auto entry = connections_.emplace(connections_.end());
+  *entry = std::make_unique<FrontEndConnection>(
+      context_.gateway, context_.loop, std::move(socket), format_endpoint(endpoint_),
+      FrontEndConnection::Handlers{
+          .get_disk = [this]() -> const DiskProperties& { return refresh_disk(); },
+          .encode_socket_record = [this] { return encode_record(); },
+          .on_finished = [this, entry] { remove_connection(entry); }});
+  return **entry;
+}
+
+void AttachmentSocket::remove_connection(ConnectionList::iterator connection) {
+  connections_.erase(connection);
+  // A migration's source loses its attachment without a command.
+  if (checks_.empty()) add_check({});
+  accept_connections();
+  context_.on_changed();
+}
+
+}  // namespace buddy::vhost_user

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+
+#include "attachment/endpoint.h"
+#include "frontend/vhost_user/front_end_connection.h"
+#include "runtime/slot_file.h"
+
+namespace buddy::vhost_user {
+
+// The socket of one attachment. The protocol has no export names, so the socket's path stands for
+// the token: it is secret, and no other attachment ever has it. The primary decides who may write,
+// so a socket that outlasts its attachment only refuses.
+class AttachmentSocket {
+ public:
+  enum class State {
+    kUnconfirmed,  // The primary has not yet confirmed the token.
+    kInherited,    // From the previous process. The file of records has not been loaded.
+    kStored,
+    kEnded,  // The file and the record are removed, and only the connections remain.
+  };
+
+  struct Context {
+    GatewayContext& gateway;
+    DescriptorLoop& loop;
+    SlotFile& file;
+    // The socket may have ended or lost a connection. It must not destroy the socket.
+    std::function<void()> on_changed;
+  };
+
+  AttachmentSocket(Context context, Endpoint endpoint);
+  // In kInherited. Null if `record` is malformed.
+  static std::unique_ptr<AttachmentSocket> decode_record(const Context& context,
+                                                         const std::string& record);
+  // For one in kInherited: listens at once, without the cluster, and becomes kStored. Without a
+  // `slot`, the file lacks its record.
+  void restore(std::optional<size_t> slot);
+
+  const Endpoint& get_endpoint() const { return endpoint_; }
+  const std::filesystem::path& get_path() const { return path_; }
+  State get_state() const { return state_; }
+  size_t get_connection_count() const { return connections_.size(); }
+
+  // Asks the primary. If the attachment exists, the socket listens and is durable before `callback`
+  // succeeds. If it has ended, so has the socket.
+  void check_attachment(Client::Callback<void> callback);
+  // Call it periodically.
+  void handle_tick();
+  // Removes the file and the record, and has the connections refuse every request.
+  void end(const Error& reason);
+  // Stops listening, and shuts the connections down. The record remains.
+  void shut_down();
+
+  // For a replacement of the gateway. After hand_over, the socket changes neither its file nor its
+  // record, and its connections continue until each is transferred.
+  ReplacementRecord hand_over();
+  void take_over(ReplacementRecord record);
+  void list_connections_outside_groups(std::vector<TransferableConnection*>& list) const;
+  void adopt_connection(const std::shared_ptr<ConnectionGroup>& group, ReplacementRecord record);
+
+ private:
+  using ConnectionList = std::list<std::unique_ptr<FrontEndConnection>>;
+
+  struct Check {
+    Client::Callback<void> callback;
+    // A controller with an empty or outdated log knows no volume either. So that answer removes a
+    // socket only if no guest can be about to reconnect, or if an operator has asked.
+    bool trusts_absence = false;
+  };
+
+  void add_check(Check check);
+  void start_check();
+  void inspect_token();
+  void handle_inspection(const Result<proto::AttachmentResult>& result);
+  void fail_check(const Error& error);
+  void finish_check(const Result<>& result);
+  const DiskProperties& refresh_disk();
+  std::string encode_record() const;
+  void stop_checks(const Error& reason);
+  void watch_listener(FileDescriptor listener);
+  Result<> start_listening();
+  void accept_connections();
+  FrontEndConnection& add_connection(FileDescriptor socket);
+  void remove_connection(ConnectionList::iterator connection);
+
+  const Context context_;
+  const Endpoint endpoint_;
+  const std::filesystem::path path_;
+  State state_ = State::kUnconfirmed;
+  bool is_released_ = false;  // Another process has, or will have, the file and the record.
+  size_t slot_ = 0;           // In kStored.
+  DiskProperties disk_;
+  std::shared_ptr<OpenVolume> volume_;  // For the size, from the first check on.
+  std::deque<Check> checks_;            // The first is in progress.
+  const std::unique_ptr<Timer> check_timer_;
+  std::unique_ptr<AsyncDescriptor> listener_;
+  bool has_waiting_connections_ = false;
+  ConnectionList connections_;
+  Lifetime lifetime_;
+};
+
+}  // namespace buddy::vhost_user

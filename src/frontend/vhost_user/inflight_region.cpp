@@ -1,0 +1,112 @@
+#include "frontend/vhost_user/inflight_region.h"
+
+#include <algorithm>
+
+#include "common/seeded_bug.h"
+#include "common/units.h"
+
+namespace buddy::vhost_user {
+namespace {
+
+constexpr uint16_t kLayoutVersion = 1;
+constexpr uint64_t kQueueAlignmentBytes = 64;
+
+uint64_t get_queue_bytes(const InflightDescription& description) {
+  const uint64_t size_bytes =
+      sizeof(InflightQueue::Header) + description.queue_size * sizeof(InflightQueue::Entry);
+  return divide_rounding_up(size_bytes, kQueueAlignmentBytes) * kQueueAlignmentBytes;
+}
+
+Result<uint64_t> get_region_bytes(const InflightDescription& description) {
+  if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
+      description.queue_size > kMaxQueueSize) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "the inflight region has queue_count={} and queue_size={}, expected 1 to {} "
+                      "queues of at most {}",
+                      description.queue_count, description.queue_size, kMaxQueueCount,
+                      kMaxQueueSize);
+  }
+  return description.queue_count * get_queue_bytes(description);
+}
+
+}  // namespace
+
+std::optional<std::vector<uint16_t>> InflightQueue::recover_heads(uint16_t used_index) {
+  if (load_shared(header_->version) == 0 || is_bug_seeded("inflight_region_is_ignored")) {
+    store_shared(header_->entry_count, entries_.size());
+    store_shared(header_->used_index, used_index);
+    return std::nullopt;
+  }
+  const uint16_t last_head = load_shared(header_->last_head);
+  if (load_shared(header_->used_index) != used_index && last_head < entries_.size()) {
+    finish_completion(last_head, used_index);
+  }
+  std::vector<std::pair<uint64_t, uint16_t>> ordered_heads;
+  for (size_t head = 0; head < entries_.size(); ++head) {
+    if (load_shared(entries_[head].is_inflight) == 0) continue;
+    ordered_heads.emplace_back(load_shared(entries_[head].order), head);
+  }
+  std::ranges::sort(ordered_heads);
+  std::vector<uint16_t> heads;
+  for (const auto& [order, head] : ordered_heads) {
+    heads.push_back(head);
+    next_order_ = order + 1;
+  }
+  return heads;
+}
+
+void InflightQueue::mark_initialized() {
+  store_shared(header_->version, kLayoutVersion);
+}
+
+void InflightQueue::record_start(uint16_t head) {
+  store_shared(entries_[head].order, next_order_++);
+  store_shared(entries_[head].is_inflight, 1);
+}
+
+void InflightQueue::begin_completion(uint16_t head) {
+  store_shared(header_->last_head, head);
+}
+
+void InflightQueue::finish_completion(uint16_t head, uint16_t used_index) {
+  store_shared(entries_[head].is_inflight, 0);
+  store_shared(header_->used_index, used_index);
+}
+
+Result<FileDescriptor> InflightRegion::create_file(InflightDescription& description) {
+  const Result<uint64_t> size_bytes = get_region_bytes(description);
+  RETURN_IF_ERROR(size_bytes);
+  description.range = {.size_bytes = *size_bytes};
+  return create_memory_file("buddy-inflight", *size_bytes);
+}
+
+Result<> InflightRegion::map_file(GuestMemory& memory, const InflightDescription& description,
+                                  FileDescriptor file) {
+  const Result<uint64_t> size_bytes = get_region_bytes(description);
+  RETURN_IF_ERROR(size_bytes);
+  const FileRange& range = description.range;
+  if (range.size_bytes < *size_bytes || range.offset_bytes % kQueueAlignmentBytes != 0) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "the inflight region has size_bytes={} and offset_bytes={}, expected {} "
+                      "bytes at a multiple of {}",
+                      range.size_bytes, range.offset_bytes, *size_bytes, kQueueAlignmentBytes);
+  }
+  auto mapping = memory.map_file(std::move(file), range);
+  RETURN_IF_ERROR(mapping);
+  description_ = description;
+  mapping_ = std::move(*mapping);
+  return {};
+}
+
+Result<InflightQueue> InflightRegion::get_queue(uint32_t index, uint32_t queue_size) const {
+  if (index >= description_.queue_count || queue_size > description_.queue_size) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "queue {} of size {} is outside the inflight region's {} queues of size {}",
+                      index, queue_size, description_.queue_count, description_.queue_size);
+  }
+  auto* header = reinterpret_cast<InflightQueue::Header*>(mapping_->get_bytes().data() +
+                                                          index * get_queue_bytes(description_));
+  return InflightQueue(*header, {reinterpret_cast<InflightQueue::Entry*>(header + 1), queue_size});
+}
+
+}  // namespace buddy::vhost_user

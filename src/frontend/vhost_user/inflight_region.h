@@ -1,0 +1,76 @@
+#pragma once
+
+// The record of the requests that have been taken from a ring and not completed. The front end
+// keeps its file, so that the next gateway process can execute them again. The ring alone cannot
+// tell, because requests complete in any order. The layout is the specification's for split rings.
+
+#include <optional>
+#include <vector>
+
+#include "frontend/vhost_user/guest_memory.h"
+
+namespace buddy::vhost_user {
+
+// A replacement of the gateway passes all of a device's descriptors in one message.
+inline constexpr uint32_t kMaxQueueCount = 120;
+inline constexpr uint32_t kMaxQueueSize = 1024;
+
+// One queue's part. The front end can change it, so only `recover_heads` reads it. Every `head` is
+// below the queue's size.
+class InflightQueue {
+ public:
+  struct Header {
+    uint64_t features;
+    uint16_t version;  // 0 until the queue has been started.
+    uint16_t entry_count;
+    uint16_t last_head;   // Of the completion that is being published, or of the last one.
+    uint16_t used_index;  // Follows the used ring's index once that completion's entry is cleared.
+  };
+
+  struct Entry {
+    uint8_t is_inflight;
+    uint8_t padding[5];
+    uint16_t next_head;  // Unused, because each completion is published by itself.
+    uint64_t order;
+  };
+
+  // Of a stopped queue. Call no method.
+  InflightQueue() = default;
+  InflightQueue(Header& header, std::span<Entry> entries) : header_(&header), entries_(entries) {}
+
+  // Returns the heads in flight, oldest first, or nothing before the first mark_initialized.
+  // `used_index` is the used ring's.
+  std::optional<std::vector<uint16_t>> recover_heads(uint16_t used_index);
+
+  void mark_initialized();
+  void record_start(uint16_t head);
+  // The used ring's index is raised between these two.
+  void begin_completion(uint16_t head);
+  void finish_completion(uint16_t head, uint16_t used_index);
+
+ private:
+  Header* header_ = nullptr;
+  std::span<Entry> entries_;
+  uint64_t next_order_ = 0;
+};
+
+class InflightRegion {
+ public:
+  // Sets `description.range`.
+  static Result<FileDescriptor> create_file(InflightDescription& description);
+
+  // Invalidates the queues.
+  Result<> map_file(GuestMemory& memory, const InflightDescription& description,
+                    FileDescriptor file);
+  // Requires a mapped file.
+  Result<InflightQueue> get_queue(uint32_t index, uint32_t queue_size) const;
+
+  const SharedMapping* get_mapping() const { return mapping_.get(); }
+  const InflightDescription& get_description() const { return description_; }
+
+ private:
+  InflightDescription description_;
+  std::unique_ptr<SharedMapping> mapping_;
+};
+
+}  // namespace buddy::vhost_user

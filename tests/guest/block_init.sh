@@ -1,0 +1,12 @@
+#!/bin/sh
+# The init of block_initrd: loads the disk driver, describes the disk, and runs the block workload.
+set -e
+
+mount -t devtmpfs devtmpfs /dev
+mount -t sysfs sysfs /mnt
+for module in virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk; do
+  insmod "/$module.ko"
+done
+cd /mnt/block/vda
+echo "serial=$(cat serial) queues=$(echo mq/*) cache=$(cat queue/write_cache)"
+exec /block_workload

@@ -1,0 +1,229 @@
+"""The sockets of vhost-user-blk attachments. test_front_ends.py has what NBD shares with them."""
+
+import os
+import select
+import stat
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import vhost_user
+from gateways import Gateway
+from guest_disks import VhostUserDisk
+from harness import BUDDY, KIB, MIB, wait_until
+from nbd_tools import start_tool
+from qemu_monitor import QemuMonitor
+from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
+from vhost_user import FrontEnd, attach_socket, get_qemu_arguments
+
+BLOCK = 4 * KIB
+shared_cluster = pytest.mark.shared_cluster
+
+
+def get_client(cluster):
+    (attachment,) = cluster.get_volume("disk")["attachments"]
+    return attachment["client"]
+
+
+@shared_cluster
+def test_attach_prints_the_same_private_socket_until_the_detach(cluster, gateway):
+    path = attach_socket(cluster, gateway.name)
+    assert stat.filemode(os.stat(path).st_mode) == "srw-------"
+    assert Path(path).name not in Path("/proc/net/unix").read_text()
+    os.unlink(path)
+    assert cluster.run("volume", "attach", "disk", "--name", "vm", "--gateway", gateway.name,
+                       "--transport", "vhost-user").stdout == f"{path}\n"
+    with FrontEnd(path) as front_end:
+        request = front_end.submit(vhost_user.GET_ID, output_bytes=20)
+        assert front_end.wait_for_result(request) == (vhost_user.STATUS_OK, b"disk" + bytes(16))
+    assert attach_socket(cluster, gateway.name, "--replace", "vm") != path
+    assert "expected nbd or vhost-user" in cluster.run_failing(
+        "volume", "attach", "disk", "--name", "vm", "--transport", "scsi")
+
+
+@shared_cluster
+@pytest.mark.parametrize("is_gateway_running", [True, False])
+def test_socket_ends_with_its_attachment(cluster, gateway, is_gateway_running):
+    cluster.run("snapshot", "create", "disk@base")
+    commands = [("detach", "disk", "vm"), ("detach", "disk", "--gateway", gateway.name),
+                ("rollback", "disk@base", "--force"),
+                ("attach", "disk", "--name", "vm", "--gateway", gateway.name, "--replace", "vm")]
+    for command in commands:
+        path = attach_socket(cluster, gateway.name)
+        if not is_gateway_running:
+            gateway.kill()
+        cluster.run("volume", *command)
+        if not is_gateway_running:
+            gateway.start()
+        wait_until(lambda: not os.path.exists(path), f"{command} removes the socket", 10)
+    path = attach_socket(cluster, gateway.name)
+    cluster.run("snapshot", "delete", "disk@base")
+    cluster.run("volume", "delete", "disk", "--force")
+    wait_until(lambda: not os.path.exists(path), "the deletion removes the socket", 10)
+
+
+@shared_cluster
+def test_attach_at_a_stopped_gateway_fails_and_can_be_repeated(cluster, gateway):
+    attach_socket(cluster, gateway.name, "--read-only", name="reader")
+    gateway.kill()
+    assert "repeat the command" in cluster.run_failing(
+        "volume", "attach", "disk", "--name", "vm", "--gateway", gateway.name,
+        "--transport", "vhost-user")
+    gateway.start()
+    with VhostUserDisk(gateway) as disk:
+        assert disk.write(0, b"a" * BLOCK)
+
+
+def test_gateway_without_self_attach_serves_its_sockets(cluster, disk, scratch_directory):
+    name, key_path = "host", scratch_directory / "host.key"
+    cluster.run("key", "create", name, "--role", "gateway", "--output", key_path)
+    gateway = Gateway(cluster, name=name, socket_group_access=True)
+    gateway.tables["cluster"]["key_file"] = str(key_path)
+    gateway.change_settings()
+    with gateway, VhostUserDisk(gateway) as guest:
+        assert stat.filemode(os.stat(guest.path).st_mode) == "srw-rw----"
+        assert guest.write(0, b"a" * BLOCK)
+        cluster.run("volume", "detach", "disk", "vm")
+        wait_until(lambda: not os.path.exists(guest.path), "the socket is removed", 10)
+        assert not guest.write(0, b"b" * BLOCK)
+
+
+@shared_cluster
+def test_volume_is_taken_when_the_queue_starts_and_kept_while_it_is_stopped(cluster, gateway):
+    with FrontEnd(attach_socket(cluster, gateway.name), is_started=False) as front_end:
+        assert front_end.get_size() == 64 * MIB
+        assert not get_client(cluster)
+        front_end.start_queue()
+        requests = [front_end.submit(vhost_user.WRITE, index * BLOCK, b"a" * BLOCK)
+                    for index in range(100)]
+        assert front_end.wait_for_result(requests[0]) == (vhost_user.STATUS_OK, b"")
+        assert front_end.stop_queue() == front_end.read_used_index()
+        assert f"pid {os.getpid()}" in get_client(cluster)
+        front_end.start_queue()
+        assert all(front_end.wait_for_result(request) == (vhost_user.STATUS_OK, b"")
+                   for request in requests[1:])
+
+
+@shared_cluster
+def test_guest_is_told_of_a_resize_also_of_one_while_the_gateway_was_down(cluster, gateway):
+    with VhostUserDisk(gateway) as disk:
+        for size_mib, is_gateway_running in ((128, True), (192, False)):
+            if not is_gateway_running:
+                gateway.kill()
+            cluster.run("volume", "resize", "disk", "--size", f"{size_mib}M")
+            if not is_gateway_running:
+                gateway.start()
+                assert disk.read(0, BLOCK) == bytes(BLOCK)
+            while True:
+                assert select.select([disk.front_end.channel], [], [], 30)[0]
+                disk.front_end.channel.recv(4096)
+                if disk.get_size() == size_mib * MIB:
+                    break
+            assert disk.write(size_mib * MIB - BLOCK, b"a" * BLOCK)
+
+
+@shared_cluster
+def test_replacement_keeps_every_connection_as_it_is(cluster, gateway, exit_stack):
+    def open_front_end(name, is_started=True):
+        path = attach_socket(cluster, gateway.name, "--shared", name=name)
+        return exit_stack.enter_context(FrontEnd(path, is_started))
+
+    def write_block(front_end):
+        return front_end.wait_for_result(front_end.submit(vhost_user.WRITE, 0, bytes(BLOCK)))[0]
+
+    running, stopped, draining, detached = map(open_front_end, ("a", "b", "c", "detached"))
+    unstarted = open_front_end("d", is_started=False)
+    unused_path = attach_socket(cluster, gateway.name, "--shared", name="unused")
+    assert {write_block(front_end) for front_end in (running, stopped, draining, detached)} == {0}
+    stopped.stop_queue()
+    cluster.run("volume", "detach", "disk", "detached")
+    cluster.run("volume", "limit", "disk", "--bandwidth", "256K")
+    zeroing = draining.submit(vhost_user.WRITE_ZEROES, data=struct.pack("QII", 2048, 100_000, 0))
+    assert draining.wait_for_result(zeroing, 0.2) is None
+    draining.send(vhost_user.GET_VRING_BASE, bytes(8))
+    for _ in range(2):
+        gateway.replace()
+    assert not select.select([draining.socket], [], [], 0)[0]
+    cluster.run("volume", "limit", "disk", "--bandwidth", "0")
+    assert draining.receive()[0] == struct.pack("II", 0, 2)
+    assert draining.wait_for_result(zeroing) == (vhost_user.STATUS_OK, b"")
+    for front_end in (stopped, draining, unstarted):
+        front_end.start_queue()
+    for front_end in (running, stopped, draining, unstarted,
+                      exit_stack.enter_context(FrontEnd(unused_path))):
+        assert (write_block(front_end), front_end.connection_count) == (vhost_user.STATUS_OK, 1)
+    assert (write_block(detached), detached.connection_count) == (vhost_user.STATUS_IO_ERROR, 1)
+    assert not os.path.exists(detached.path)
+    gateway.restart()
+    assert write_block(running) == vhost_user.STATUS_OK
+
+
+@shared_cluster
+def test_bench_verifies_its_load_through_a_replacement(cluster, gateway, scratch_directory):
+    endpoints = scratch_directory / "endpoints"
+    endpoints.write_text(f"disk={attach_socket(cluster, gateway.name)}")
+    with start_tool(BUDDY, "--config", cluster.config, "bench", "--volume", "disk", "--force",
+                    "--gateway", "vhost-user", "--endpoints", endpoints, "--profile", "mixed",
+                    "--queue-depth", "32", "--duration", "2") as bench:
+        wait_until(lambda: get_client(cluster), "the bench has the volume")
+        while bench.poll() is None:
+            gateway.replace()
+        assert bench.returncode == 0
+
+
+@shared_cluster
+def test_truncated_memory_closes_only_its_connection_and_stores_nothing(cluster, gateway):
+    with VhostUserDisk(gateway, "--shared") as other, \
+            VhostUserDisk(gateway, "--shared", name="hostile") as hostile:
+        assert other.write(0, b"a" * 16 * BLOCK)
+        front_end = hostile.front_end
+        assert hostile.read(0, BLOCK) == b"a" * BLOCK
+        with gateway.pause():
+            hostile.start_write(0, b"b" * 16 * BLOCK)
+            os.ftruncate(front_end.memory_file, vhost_user.FIRST_BUFFER + 2 * BLOCK)
+        assert front_end.socket.recv(1) == b""
+        assert other.read(0, 16 * BLOCK) == b"a" * 16 * BLOCK
+        assert other.front_end.connection_count == 1
+
+
+@shared_cluster
+def test_second_vm_on_a_socket_does_not_take_the_volume(cluster, gateway, scratch_directory):
+    """QEMU's firmware starts the queue, to read the boot sector."""
+    def start_qemu(name):
+        return start_tool("qemu-system-x86_64", "-accel", "tcg", "-nodefaults", "-display", "none",
+                          "-qmp", f"unix:{scratch_directory}/{name},server=on,wait=off",
+                          *get_qemu_arguments(path, 16), stderr=subprocess.DEVNULL)
+
+    path = attach_socket(cluster, gateway.name)
+    with start_qemu("first") as first:
+        wait_until(lambda: f"pid {first.pid})" in get_client(cluster), "the firmware reads")
+        QemuMonitor(scratch_directory / "first").execute("stop")
+        gateway.restart()
+        with VhostUserDisk(gateway) as second:
+            assert not second.write(0, b"a" * BLOCK)
+            first.kill()
+            first.wait()
+            assert not second.write(0, b"a" * BLOCK)
+    with VhostUserDisk(gateway) as third:
+        assert third.read(0, BLOCK) == bytes(BLOCK)
+
+
+def test_write_waits_for_space_while_reads_continue(create_mounted_cluster):  # noqa: F811
+    cluster = create_mounted_cluster()
+    primary = cluster.create_volume("disk", "100M")["primary"]
+    with Gateway(cluster) as gateway, VhostUserDisk(gateway) as disk:
+        assert disk.write(0, b"a" * BLOCK)
+        filler = fill_file_system(cluster, primary)
+        for offset in range(MIB, 100 * MIB, MIB):
+            request = disk.start_write(offset, b"b" * MIB)
+            if not disk.wait_for(request, 3):
+                break
+            assert disk.finish(request) == b""
+        else:
+            pytest.fail("the disk has not become full")
+        assert disk.read(0, BLOCK) == b"a" * BLOCK
+        filler.unlink()
+        assert disk.finish(request) == b""
+        assert disk.read(offset, MIB) == b"b" * MIB
