@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kMarkerPollInterval = 1ms;
 constexpr Duration kRetryDelay = 100ms;
+// Between the starts of one loop's adoptions. Paused clients would otherwise await each other's
+// renewals. A limit on their number would let unavailable volumes delay the rest.
+constexpr Duration kAdoptionInterval = 5ms;
 
 }  // namespace
 
@@ -15,7 +18,7 @@ constexpr Duration kRetryDelay = 100ms;
 // until request_group, so its clients wait only for their own requests and for the renewal.
 class ConnectionReceiver::Adoption {
  public:
-  Adoption(ConnectionReceiver& receiver, const proto::AnnouncedGroup& announced)
+  Adoption(ConnectionReceiver& receiver, const proto::AnnouncedGroup& announced, Duration delay)
       : receiver_(receiver),
         context_(receiver.context_),
         announced_(announced),
@@ -32,7 +35,7 @@ class ConnectionReceiver::Adoption {
     group_.marker = context_.markers.continue_use(announced.marker_name(), group_.process,
                                                   announced.may_marker_client_return());
     context_.groups.begin_awaiting(group_.name.path);
-    schedule_step(&Adoption::open_export, Duration::zero());
+    schedule_step(&Adoption::open_export, delay);
   }
 
   void add_connection(ReplacementRecord record) { connections_.push_back(std::move(record)); }
@@ -169,7 +172,8 @@ ConnectionReceiver::ConnectionReceiver(GatewayContext& context, ReplacementLink 
                                        Handlers handlers)
     : context_(context), link_(std::move(link)), handlers_(std::move(handlers)) {
   for (const proto::AnnouncedGroup& group : groups) {
-    adoptions_[group.id()] = std::make_unique<Adoption>(*this, group);
+    const Duration delay = static_cast<int64_t>(adoptions_.size()) * kAdoptionInterval;
+    adoptions_[group.id()] = std::make_unique<Adoption>(*this, group, delay);
   }
   if (adoptions_.empty()) handlers_.on_finished();
 }
