@@ -26,7 +26,7 @@ PROFILES: dict[str, list[str]] = {
     "boot": ["--boot-storm"],
     # The load per server and the network of the reference run on separate machines.
     "machines": ["--jitter", "--volumes=900", "--rate=3200"],
-    "long": ["--rate=1000"],
+    "long": ["--servers=6", "--volumes=120", "--rate=600"],
     # The hardware has capacity to spare, so the budget sets the time to heal.
     "spare": [f"--set=zone_bytes_per_second={SPARE_ZONE_BYTES_PER_SECOND}"],
 }

@@ -10,16 +10,11 @@ namespace {
 constexpr double kInitialBytesPerSecond = 64 * kKiB;
 constexpr double kRequestsPerWindow = 2;
 constexpr double kEfficientWindowBytes = 64 * kKiB;
-// A reply changes the logarithm of the window by one step. A very late reply and a long streak of
-// timely ones take several.
+// A reply changes the logarithm of the window by one step, and a very late one by up to two.
 constexpr double kStep = 0.1;
 constexpr double kMaxDecreaseSteps = 2;
-constexpr double kMaxIncreaseSteps = 2.5;
-constexpr double kStreakPerStep = 4;
 // Added to the rate by each timely reply, so that slow streams catch up with fast ones.
 constexpr double kAdditiveBytesPerSecond = 2 * kKiB;
-// A queue that one reply revealed is outdated after this many times its delay.
-constexpr double kMaxBackoffDelayCount = 4;
 // The first delays may all have met a queue, so their minimum does not yet describe the path.
 constexpr uint64_t kMinPathReplyCount = 16;
 // See BackgroundLimits. Beyond kMaxQueueDelay no floor applies, so that a floor that exceeds the
@@ -47,12 +42,7 @@ uint64_t BackgroundWindow::get_request_bytes() const {
 Duration BackgroundWindow::get_send_interval() const {
   if (reply_count_ == 0) return Duration::zero();
   const auto sent_bytes = static_cast<double>(sent_bytes_);
-  const double round_trip_count = sent_bytes / window_bytes_;
-  const double delay_seconds = to_seconds(latest_delay_);
-  return from_seconds(std::min(
-      {round_trip_count * delay_seconds,
-       round_trip_count * to_seconds(target_delay_) + kMaxBackoffDelayCount * delay_seconds,
-       sent_bytes / min_rate_}));
+  return from_seconds(sent_bytes / std::max(window_bytes_ / to_seconds(latest_delay_), min_rate_));
 }
 
 Duration BackgroundWindow::get_send_delay(uint64_t unanswered_bytes, MonotonicTime now) {
@@ -130,14 +120,11 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
       limits.max_bytes_per_second > 0 &&
       window_bytes_ > static_cast<double>(limits.max_bytes_per_second) * to_seconds(latest_delay_);
   if ((latest_delay_ > target_delay_ || is_above_maximum) && !is_below_floor) {
-    timely_reply_streak_ = 0;
     const double step_count =
         std::clamp(to_seconds(latest_delay_) / to_seconds(target_delay_), 1.0, kMaxDecreaseSteps);
     window_bytes_ *= std::exp(-weight * step_count * kStep);
   } else if (std::exchange(is_limiting_, false)) {
-    const double step_count = std::clamp(
-        static_cast<double>(++timely_reply_streak_) / kStreakPerStep, 1.0, kMaxIncreaseSteps);
-    window_bytes_ *= std::exp(weight * step_count * kStep);
+    window_bytes_ *= std::exp(weight * kStep);
     window_bytes_ += weight * kAdditiveBytesPerSecond * round_trip_seconds;
   }
   window_bytes_ = std::max(window_bytes_, kMinBytesPerSecond * to_seconds(target_delay_));

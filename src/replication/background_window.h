@@ -59,7 +59,6 @@ class BackgroundWindow {
   // The window has delayed a request since it last grew, so a larger one would be used.
   bool is_limiting_ = false;
   uint64_t reply_count_ = 0;
-  uint64_t timely_reply_streak_ = 0;
   Duration latest_delay_{};
   Duration latest_round_trip_{};
   Duration min_delay_ = Duration::max();
