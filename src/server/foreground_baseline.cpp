@@ -7,19 +7,19 @@
 namespace buddy {
 namespace {
 
-// The write p99 may rise by 20% or by 1 ms. The median gets less, since a queue raises the tail by
-// more.
+// The write p99 may rise by 20% or by 1 ms. Half of that or less is left for the noise of a window.
 constexpr double kP99Share = 0.1;
 constexpr Duration kMinAllowedDelay = 250us;
-// Of the base delay and of the allowed one. Longer delays are an overload, in which background work
-// must yield before the clients' windows do.
-constexpr Duration kMaxDelay = 20ms;
+// The median may rise by that time too, but by at most this share: a queue multiplies the tail.
+constexpr double kMedianShare = 0.25;
+// A longer median is an overload, in which background work must yield before the clients' windows.
+constexpr Duration kMaxBaseDelay = 20ms;
 
 constexpr uint64_t kMinGroupSampleCount = 50;
 constexpr size_t kGroupCount = 240;
 
 // A median does not show every tail. So the limits shrink while more than kMaxLateShare of the
-// writes exceed the usual p99 by the allowed delay.
+// writes exceed the usual p99 by its margin.
 constexpr double kMaxLateShare = 0.01;
 constexpr double kScaleStep = 0.03;
 constexpr double kMaxDecreaseSteps = 5;
@@ -56,14 +56,17 @@ void ForegroundBaseline::record_latencies(const LatencyHistogram& latencies, Pha
     p99_ = append_to_history(p99s_, group.get_quantile(0.99));
   }
   if (medians_.empty()) return;
+  const Duration p99_margin =
+      std::max(from_seconds(kP99Share * to_seconds(p99_)), kMinAllowedDelay);
+  const Duration base_delay = std::min(median_, kMaxBaseDelay);
   const Duration allowed_delay =
-      std::clamp(from_seconds(kP99Share * to_seconds(p99_)), kMinAllowedDelay, kMaxDelay);
-  const double late_share = compute_late_share(latencies, p99_ + allowed_delay);
+      std::clamp(from_seconds(kMedianShare * to_seconds(base_delay)), kMinAllowedDelay, p99_margin);
+  const double late_share = compute_late_share(latencies, p99_ + p99_margin);
   const double step_count = phase == Phase::kOutage
                                 ? -kMaxDecreaseSteps
                                 : std::max(1 - late_share / kMaxLateShare, -kMaxDecreaseSteps);
   scale_ = std::clamp(scale_ + step_count * kScaleStep, kMinScale, 1.0);
-  limits_.base_delay = from_seconds(scale_ * to_seconds(std::min(median_, kMaxDelay)));
+  limits_.base_delay = from_seconds(scale_ * to_seconds(base_delay));
   limits_.allowed_delay = from_seconds(scale_ * to_seconds(allowed_delay));
 }
 

@@ -28,6 +28,13 @@ TEST_F(ForegroundBaselineTest, AllowsAFixedDelayOrAShareOfTheP99) {
   EXPECT_NEAR(get_allowed_ms(), 4, 0.3);
 }
 
+TEST_F(ForegroundBaselineTest, LongTailDoesNotLetTheMedianMultiply) {
+  LatencyHistogram latencies;
+  for (int index = 0; index < 100; ++index) latencies.record(index < 90 ? 2ms : 50ms);
+  baseline.record_latencies(latencies, Phase::kNormal);
+  EXPECT_NEAR(get_allowed_ms(), 0.5, 0.04);
+}
+
 TEST_F(ForegroundBaselineTest, IgnoresShortBursts) {
   observe_seconds(20, 1ms);
   observe_seconds(10, 100ms);
@@ -53,7 +60,7 @@ TEST_F(ForegroundBaselineTest, HealStartsLowAndRisesToTheLatencyOfALongOutage) {
 
 TEST_F(ForegroundBaselineTest, DoesNotTakeAnOverloadForTheUsualLatency) {
   observe_seconds(600, 1s);
-  EXPECT_LE(get_base_ms() + get_allowed_ms(), 40);
+  EXPECT_LE(get_base_ms() + get_allowed_ms(), 25);
 }
 
 }  // namespace
