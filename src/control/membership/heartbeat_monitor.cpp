@@ -188,10 +188,10 @@ Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const 
   return std::max(get_overdue_time(entry) - get_observed_time(), 0ns);
 }
 
-bool HeartbeatMonitor::has_zone_outlived(const Disk& disk) const {
+bool HeartbeatMonitor::is_in_partial_zone_outage(const Disk& disk) const {
   const Entry& entry = entries_[disk.index];
   const Zone& zone = zones_[disk.server->zone_index];
-  if (!zone.is_mostly_timely || get_remaining_heartbeat_time(disk) > 0s) return false;
+  if (!zone.has_partial_outage || get_remaining_heartbeat_time(disk) > 0s) return false;
   if (!entry.status.is_reachable)
     return zone.receive_time > entry.status.change_time + kZoneEvidenceTime;
   return zone.receive_time >
@@ -260,7 +260,8 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
   for (size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     Zone& zone = zones_[zone_index];
     const Counts& counts = zone_counts[zone_index];
-    zone.is_mostly_timely = 4 * counts.timely_count >= 3 * counts.server_count;
+    zone.has_partial_outage = counts.server_count >= counts.timely_count + 2 &&
+                              4 * counts.timely_count >= 3 * counts.server_count;
     // The fault may then be in this controller's own network.
     if (total.late_count - counts.late_count >= total.timely_count - counts.timely_count)
       zone.progress_time = now;

@@ -75,14 +75,15 @@ class HeartbeatMonitor {
   // The time until the disk's next heartbeat is overdue, or 0 if it is. That alone is too weak to
   // act on, but it corroborates the report of a member.
   Duration get_remaining_heartbeat_time(const Disk& disk) const;
-  // Whether `disk` is silent, while three quarters of its zone have been heard since. It is false
-  // for 100 ms after a closed connection, because the rest of the zone may be about to follow.
-  bool has_zone_outlived(const Disk& disk) const;
+  // Whether `disk` and another server of its zone are silent, while three quarters of that zone
+  // have been heard since. It is false for 100 ms after a closed connection, because the rest of
+  // the zone may be about to follow.
+  bool is_in_partial_zone_outage(const Disk& disk) const;
 
  private:
   struct Zone {
     MonotonicTime receive_time{};
-    bool is_mostly_timely = false;
+    bool has_partial_outage = false;
     // When it was last heard, or most servers outside it were late too.
     MonotonicTime progress_time{};
     // It would be silent without the timeout of `estimator`.

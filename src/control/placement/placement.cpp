@@ -292,8 +292,10 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
   };
   // A buddy in the absent member's zone changes the load of no zone link, and its replay uses none.
   // Without evidence that the zone has survived, the buddy would risk a second failover there.
+  // A single server moves little load, and is more often lost for good. Its full copies then end
+  // sooner on the links of two zones.
   const bool should_keep_zone = absent.server->zone_index != proposer.server->zone_index &&
-                                context_.monitor.has_zone_outlived(absent);
+                                context_.monitor.is_in_partial_zone_outage(absent);
   const auto is_in_preferred_zone = [&](const ServerRecord& server) {
     const bool is_in_absent_zone = server.zone_index == absent.server->zone_index;
     return should_keep_zone ? is_in_absent_zone && server.rack_index != absent.server->rack_index

@@ -133,10 +133,16 @@ TEST_F(EmptyBuddyTest, NewLeaderAvoidsABusyServerAndTheBuddyOfABusyVolume) {
   EXPECT_EQ(std::ranges::count(counts | std::views::values, 1), 1);
 }
 
-TEST_F(EmptyBuddyTest, StaysInTheZoneOfALostServer) {
-  const auto counts = fail_over(/*lost_count=*/1);
+TEST_F(EmptyBuddyTest, StaysInAZoneThatHasLostAQuarterOfItsServers) {
+  const auto counts = fail_over(/*lost_count=*/2);
   ASSERT_FALSE(counts.empty());
   for (const auto& [server, count] : counts) EXPECT_EQ(server->description.zone(), "zone-1");
+}
+
+TEST_F(EmptyBuddyTest, LeavesTheZoneOfASingleServer) {
+  const auto counts = fail_over(/*lost_count=*/1);
+  ASSERT_FALSE(counts.empty());
+  for (const auto& [server, count] : counts) EXPECT_EQ(server->description.zone(), "zone-2");
 }
 
 TEST_F(EmptyBuddyTest, LeavesAZoneThatHasLostHalfOfItsServers) {
