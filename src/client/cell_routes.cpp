@@ -11,6 +11,9 @@ namespace {
 
 // How long a lookup waits for the root before it asks every cell.
 constexpr Duration kRootTimeout = 1s;
+// Until it asks the cells in use, which needs no connection. A guest's reconnect may be such a
+// lookup.
+constexpr Duration kUsedCellDelay = 100ms;
 // A cell without a subscription is closed this long after its last request, which has ended by
 // then.
 constexpr Duration kIdleTimeout = 1min;
@@ -109,6 +112,12 @@ void CellRoutes::ask_cell(uint64_t number, Lookup& lookup, CellId cell) {
   (*directory)
       ->look_up(lookup.name, std::bind_front(&CellRoutes::handle_answer, this, number, cell));
   if (cell != kRootCell || !has_several_cells()) return;
+  lookup.used_cell_timer = runtime_.create_timer([this, number, &lookup] {
+    for (const auto& [id, used_cell] : cells_) {
+      if (used_cell.directory->has_session()) ask_cell(number, lookup, id);
+    }
+  });
+  lookup.used_cell_timer->start(kUsedCellDelay);
   lookup.root_timer = runtime_.create_timer([this, number, &lookup] {
     lookup.deciding_cell.reset();
     continue_lookup(number, lookup);
@@ -134,6 +143,7 @@ void CellRoutes::handle_answer(uint64_t number, CellId cell,
     if (is_unknown && !lookup.errors.contains(kRootCell)) lookup.deciding_cell = kRootCell;
   } else if (!options_.cells.empty()) {
     lookup.root_timer.reset();
+    lookup.used_cell_timer.reset();
     lookup.deciding_cell = answer       ? std::get<RouteDirectory::Referral>(*answer).cell
                            : is_unknown ? std::optional(kRootCell)
                                         : std::nullopt;

@@ -39,6 +39,7 @@ class CellRoutes final : public RouteSource {
     // The cells that were asked, with the error of each that has answered.
     std::map<CellId, std::optional<Error>> errors;
     std::unique_ptr<Timer> root_timer;
+    std::unique_ptr<Timer> used_cell_timer;
     // The cell whose error is final. Absent if only those of all cells together are.
     std::optional<CellId> deciding_cell;
   };

@@ -61,7 +61,8 @@ class CellRoutesTest : public testing::Test {
 
   SimulatedWorld world;
   SimulatedHost& client_host = world.add_host("client");
-  ScriptedController root{world.add_host("root")};
+  SimulatedHost& root_host = world.add_host("root");
+  ScriptedController root{root_host};
   ScriptedController first{world.add_host("first")};
   ScriptedController second{world.add_host("second")};
   CellAddresses file_cells = {
@@ -96,6 +97,14 @@ TEST_F(CellRoutesTest, ExpectedCellAnswersWithoutAnyOther) {
   root.stop();
   EXPECT_EQ(look_up("c", kSecondCell).value(), kSecondCell);
   EXPECT_LT(lookup_duration, 100ms);
+  EXPECT_EQ(first.get_accepted_count(), 0U);
+}
+
+TEST_F(CellRoutesTest, CellInUseAnswersBeforeASilentRootTimesOut) {
+  EXPECT_EQ(look_up("c").value(), kSecondCell);
+  root_host.pause();
+  EXPECT_EQ(look_up("c").value(), kSecondCell);
+  EXPECT_LT(lookup_duration, 200ms);
   EXPECT_EQ(first.get_accepted_count(), 0U);
 }
 
