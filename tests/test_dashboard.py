@@ -237,4 +237,5 @@ def test_page_shows_every_cell_and_a_silent_one_as_unknown(create_cluster):
         page.wait_for_text("cells", "0\tunknown")
         page.wait_for_text("verdict", "Critical")
         assert "without the unknown cells" in page.get_text("figures")
+        page.wait_for_text("volumes", "This omits cell 0")
         page.save_screenshot("silent-cell")

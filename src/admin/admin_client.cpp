@@ -69,12 +69,8 @@ std::vector<CellId> AdminClient::list_cells() {
 
 Result<CellId> AdminClient::locate_volume(const std::string& name) {
   if (selected_cell_ || !has_several_cells()) return selected_cell_.value_or(kRootCell);
-  if (const auto known = volume_cells_.find(name); known != volume_cells_.end())
-    return known->second;
-  return wait_for_result<CellId>([&](auto callback) {
-           admin_->locate_volume(name, make_timeouts(kReplyTimeout), callback);
-         })
-      .map([&](CellId cell) { return volume_cells_[name] = cell; });
+  return wait_for_result<CellId>(
+      [&](auto callback) { admin_->locate_volume(name, make_timeouts(kReplyTimeout), callback); });
 }
 
 Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duration timeout) {
@@ -85,15 +81,11 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duratio
 
 Result<proto::AdminReply> AdminClient::call_available_cells(proto::AdminRequest request,
                                                             Duration timeout) {
-  std::optional<CellId> cell = selected_cell_;
-  if (const std::string name = get_subject_volume(request); !name.empty())
-    RETURN_IF_ERROR(locate_volume(name).map([&](CellId found) { cell = found; }));
-  if (request.has_create_volumes()) volume_cells_.clear();
   const CallTimeouts timeouts = request.has_roll_back_volume()
                                     ? CallTimeouts{timeout, leader_timeout_}
                                     : make_timeouts(timeout);
   return wait_for_result<proto::AdminReply>([&](auto callback) {
-    admin_->call(std::move(request), {timeouts, cell}, callback);
+    admin_->call(std::move(request), {timeouts, selected_cell_}, callback);
   });
 }
 

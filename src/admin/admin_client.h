@@ -90,8 +90,6 @@ class AdminClient {
   std::unique_ptr<Timer> wake_timer_;
   std::unique_ptr<ClusterAdmin> admin_;
   std::optional<CellId> selected_cell_;
-  // The steps of one operation stay in the cell where the first one has found the volume.
-  std::map<std::string, CellId> volume_cells_;
 };
 
 }  // namespace buddy

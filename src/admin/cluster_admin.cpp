@@ -16,6 +16,37 @@ constexpr Duration kRootTimeout = 1s;
 
 enum class Scope { kRoot, kAllCells, kVolume, kServer, kNewVolumes, kGateway, kGivenCell };
 
+// The existing volume that `request` concerns, which for a clone is the parent. Empty if none.
+std::string get_subject_volume(const Request& request) {
+  switch (request.command_case()) {
+    case Request::kShowVolume:
+      return request.show_volume().name();
+    case Request::kCheckSockets:
+      return request.check_sockets().name();
+    case Request::kResizeVolume:
+      return request.resize_volume().name();
+    case Request::kDeleteVolume:
+      return request.delete_volume().name();
+    case Request::kSetVolumeLimits:
+      return request.set_volume_limits().name();
+    case Request::kConfirmVolume:
+      return request.confirm_volume().name();
+    case Request::kCreateSnapshot:
+      return request.create_snapshot().volume();
+    case Request::kDeleteSnapshot:
+      return request.delete_snapshot().volume();
+    case Request::kRollBackVolume:
+      return request.roll_back_volume().volume();
+    case Request::kCreateVolumes:
+      for (const proto::VolumeSpecification& volume : request.create_volumes().volumes()) {
+        if (const auto parent = split_snapshot_path(volume.parent())) return parent->volume;
+      }
+      return "";
+    default:
+      return "";
+  }
+}
+
 Scope get_scope(const Request& request) {
   if (!get_subject_volume(request).empty()) return Scope::kVolume;
   switch (request.command_case()) {
@@ -83,36 +114,6 @@ void find_cell(CellCalls& cells, const Request& query, const CallTimeouts& timeo
 }
 
 }  // namespace
-
-std::string get_subject_volume(const Request& request) {
-  switch (request.command_case()) {
-    case Request::kShowVolume:
-      return request.show_volume().name();
-    case Request::kCheckSockets:
-      return request.check_sockets().name();
-    case Request::kResizeVolume:
-      return request.resize_volume().name();
-    case Request::kDeleteVolume:
-      return request.delete_volume().name();
-    case Request::kSetVolumeLimits:
-      return request.set_volume_limits().name();
-    case Request::kConfirmVolume:
-      return request.confirm_volume().name();
-    case Request::kCreateSnapshot:
-      return request.create_snapshot().volume();
-    case Request::kDeleteSnapshot:
-      return request.delete_snapshot().volume();
-    case Request::kRollBackVolume:
-      return request.roll_back_volume().volume();
-    case Request::kCreateVolumes:
-      for (const proto::VolumeSpecification& volume : request.create_volumes().volumes()) {
-        if (const auto parent = split_snapshot_path(volume.parent())) return parent->volume;
-      }
-      return "";
-    default:
-      return "";
-  }
-}
 
 void ClusterAdmin::call(Request request, const AdminCallOptions& options, AdminCallback callback) {
   const CallTimeouts& timeouts = options.timeouts;

@@ -41,7 +41,4 @@ class ClusterAdmin {
   CellCalls cells_;
 };
 
-// The existing volume that `request` concerns, which for a clone is the parent. Empty if none.
-std::string get_subject_volume(const proto::AdminRequest& request);
-
 }  // namespace buddy

@@ -35,9 +35,12 @@ std::string format_recopy(const proto::RecopyStatus& recopy) {
 std::string format_volume_counts(const proto::ClusterStatus& status) {
   const proto::VolumeCounts& volumes = status.volumes();
   const uint64_t unknown_count = status.unknown_volume_count();
-  return fmt::format("{} healthy, {} degraded, {} unavailable{}", volumes.healthy(),
+  const bool lacks_cells =
+      unknown_count == 0 && !std::ranges::all_of(status.cells(), &proto::CellStatus::is_known);
+  return fmt::format("{} healthy, {} degraded, {} unavailable{}{}", volumes.healthy(),
                      volumes.degraded() - unknown_count, volumes.unavailable(),
-                     unknown_count > 0 ? fmt::format(", {} unknown", unknown_count) : "");
+                     unknown_count > 0 ? fmt::format(", {} unknown", unknown_count) : "",
+                     lacks_cells ? ", without the unknown cells" : "");
 }
 
 std::string format_traffic(const proto::TrafficStatus& traffic) {

@@ -122,9 +122,8 @@ void CellRoutes::ask_cell(uint64_t number, Lookup& lookup, CellId cell) {
     lookup.deciding_cell.reset();
     continue_lookup(number, lookup);
   });
-  lookup.root_timer->start((*directory)->is_silent_for(kRootTimeout)
-                               ? Duration::zero()
-                               : std::min(kRootTimeout, options_.io_timeout / 2));
+  const Duration timeout = std::min(kRootTimeout, options_.io_timeout / 2);
+  lookup.root_timer->start(timeout - std::min(timeout, (*directory)->get_absence_duration()));
 }
 
 void CellRoutes::handle_answer(uint64_t number, CellId cell,

@@ -125,6 +125,19 @@ TEST_F(CellRoutesTest, SilentCellMakesAnUnknownNameRetryable) {
   EXPECT_THAT(error.message, HasSubstr("cell 0: "));
 }
 
+TEST_F(CellRoutesTest, ShortAbsenceOfTheRootInvolvesNoFurtherCell) {
+  world.run_for(5s);
+  root.stop();
+  world.run_for(50ms);
+  Outcome<proto::Route> lookup;
+  routes->look_up("b", kRootCell, lookup.make_callback());
+  world.run_for(100ms);
+  root.start();
+  world.run_for(2s);
+  EXPECT_TRUE(lookup.has_succeeded());
+  EXPECT_EQ(second.get_accepted_count(), 0U);
+}
+
 TEST_F(CellRoutesTest, RebuildingRootLeavesTheAnswerToAllCells) {
   root.referrals = {{"c", {}}, {"absent", {}}};
   EXPECT_EQ(look_up("c").value(), kSecondCell);

@@ -62,7 +62,7 @@ void LibraryAttacher::attach_volume(const std::string& name, bool is_forced, Cal
   const std::optional<Endpoint> endpoint = parse_endpoint(name);
   const std::string volume_name = endpoint ? endpoint->volume_name : name;
   const MonotonicTime start_time = context_.runtime.get_time();
-  client_.open_volume(volume_name, [=, this](const Result<std::shared_ptr<OpenVolume>>& volume) {
+  const auto on_opened = [=, this](const Result<std::shared_ptr<OpenVolume>>& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
     const Key key((*volume)->get_info().id, endpoint ? endpoint->token : "");
     if (endpoint && endpoint->volume != key.first) {
@@ -93,7 +93,10 @@ void LibraryAttacher::attach_volume(const std::string& name, bool is_forced, Cal
     request.argument = (context_.runtime.get_time() - start_time) / 1ms;
     open_attachment(std::static_pointer_cast<VolumeHandle>(*volume), key, std::move(request),
                     callback);
-  });
+  };
+  // An endpoint names its cell, and so needs no other.
+  endpoint ? client_.reopen_volume(volume_name, endpoint->volume, on_opened)
+           : client_.open_volume(volume_name, on_opened);
 }
 
 void LibraryAttacher::open_attachment(const Handle& handle, const Key& key, VolumeRequest request,

@@ -31,7 +31,6 @@ Error make_unknown_volume_error(const std::string& name) {
 
 RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers)
     : runtime_(runtime),
-      start_time_(runtime.get_time()),
       credential_(options.credential),
       zone_(options.zone),
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
@@ -127,6 +126,7 @@ void RouteDirectory::expire_lookups() {
   if (lookups_.empty() && listings_.empty()) return;
   schedule_tick(*expiry_timer_);
   MonotonicTime now = runtime_.get_time();
+  if (!has_session() && !absence_start_time_) absence_start_time_ = now;
   if (!has_session() && is_refusal(connection_->get_last_error())) now = MonotonicTime::max();
   std::vector<std::string> expired_names;
   for (const auto& [name, lookup] : lookups_) {
@@ -157,6 +157,7 @@ void RouteDirectory::send_subscriptions(Channel& channel) {
 void RouteDirectory::start_session() {
   for (const auto& [name, lookup] : lookups_) unsent_names_.insert(name);
   expired_requests_.clear();
+  absence_start_time_.reset();
   is_page_requested_ = false;
   is_page_obsolete_ = false;
   if (report_timer_ != nullptr) report_timer_->start(Duration::zero());

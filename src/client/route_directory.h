@@ -47,9 +47,9 @@ class RouteDirectory {
 
   bool has_session() const { return connection_->has_session(); }
   bool has_subscriptions() const { return !subscriptions_.empty(); }
-  // Whether it has no leader, although it was created at least `duration` ago.
-  bool is_silent_for(Duration duration) const {
-    return !has_session() && runtime_.get_time() - start_time_ >= duration;
+  // For how long lookups have found no leader.
+  Duration get_absence_duration() const {
+    return runtime_.get_time() - absence_start_time_.value_or(runtime_.get_time());
   }
   uint32_t get_cell_count() const { return connection_->get_cell_count(); }
 
@@ -90,7 +90,6 @@ class RouteDirectory {
   Error make_lookup_error() const;
 
   Runtime& runtime_;
-  const MonotonicTime start_time_;
   const Credential credential_;
   const std::string zone_;
   const Duration timeout_;
@@ -101,6 +100,7 @@ class RouteDirectory {
   absl::btree_set<VolumeId> subscriptions_;
   std::optional<uint64_t> cluster_id_;  // Of subscriptions_.
   std::map<std::string, Lookup> lookups_;
+  std::optional<MonotonicTime> absence_start_time_;
   // One for each request of this session whose lookup has timed out. Answers arrive in order.
   std::multiset<std::string> expired_requests_;
   // Only the first is in progress.

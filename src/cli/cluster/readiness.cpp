@@ -71,7 +71,6 @@ Result<> check_processes_listed(AdminClient& client, const ProcessList& started)
 
 // Volumes are placed only in the cells whose servers the root knows of.
 Result<> check_cells_report(AdminClient& client, const std::map<CellId, ProcessList>& started) {
-  if (!client.has_several_cells()) return {};
   proto::AdminRequest request;
   request.mutable_list_cells();
   auto reply = client.call(request);
@@ -103,12 +102,15 @@ std::map<CellId, ProcessList> group_by_cell(const ProcessList& processes) {
 Result<> check_ready(const LocalCluster& cluster, AdminClient& client, const ProcessList& started) {
   RETURN_IF_ERROR(check_members_serve(cluster, started));
   std::map<CellId, ProcessList> groups = group_by_cell(started);
-  groups.try_emplace(kRootCell);
+  if (groups.empty()) groups.try_emplace(kRootCell);
   for (const auto& [cell, processes] : groups) {
     client.select_cell(cell);
     RETURN_IF_ERROR(check_servers_registered(client, processes));
     RETURN_IF_ERROR(check_processes_listed(client, processes));
   }
+  if (!client.has_several_cells() ||
+      std::ranges::count(started, Role::kServer, &ProcessSpecification::role) == 0)
+    return {};
   return check_cells_report(client, groups);
 }
 

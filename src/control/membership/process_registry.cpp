@@ -85,7 +85,9 @@ void ProcessRegistry::send_report() {
   connections_.set_log_error(fmt::to_string(fmt::join(errors, "; ")));
   const MonotonicTime now = runtime_.get_time();
   std::erase_if(gateways_, [&](const auto& entry) {
-    return now - entry.second.report_time > kGatewayRetention;
+    // A gateway leaves the other cells when it has no volume there.
+    return options_.cell == kRootCell ? now - entry.second.report_time > kGatewayRetention
+                                      : !is_connected(entry.second);
   });
 }
 

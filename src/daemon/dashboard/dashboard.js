@@ -197,6 +197,11 @@ function renderFigures(status) {
     }));
 }
 
+function describeUnknownCells(cells) {
+  const numbers = cells.filter((cell) => !cell.is_known).map(({ cell }) => cell);
+  return numbers.length === 0 ? "" : ` This omits cell ${numbers.join(", ")}.`;
+}
+
 function renderCells({ cells, processes }) {
   document.getElementById("cells").hidden = cells.length === 0;
   const rows = cells.map(({ cell, is_known: isKnown, volumes, ...entry }) => {
@@ -265,11 +270,11 @@ async function loadHistory() {
 
 // ---- Volumes and budgets ----
 
-function renderReasons({ reasons }) {
+function renderReasons({ reasons, cells }) {
   const rows = reasons.map((entry) =>
     [formatCount(entry.volume_count), createState(entry.state), entry.reason]);
   updateContent("reasons", createElement("h2", "", "Why volumes are not healthy"),
-    rows.length === 0 ? createElement("p", "muted", "All are healthy.")
+    rows.length === 0 ? createElement("p", "muted", `All are healthy.${describeUnknownCells(cells)}`)
       : createTable(["Volumes", "State", "Reason"], rows));
 }
 
@@ -292,7 +297,8 @@ function renderBudgets({ budget, recopy }) {
 }
 
 function createVolumeTable({ volumes, next_after_name: nextName }) {
-  if (volumes.length === 0) return [createElement("p", "muted", "None.")];
+  const omission = describeUnknownCells(lastSummary?.status.cells ?? []);
+  if (volumes.length === 0) return [createElement("p", "muted", `None.${omission}`)];
   const rows = volumes.map(({ traffic, ...volume }) => [
     volume.name, createState(volume.state), volume.primary, volume.buddy,
     volume.retained.join(", ") || "–",
@@ -301,7 +307,8 @@ function createVolumeTable({ volumes, next_after_name: nextName }) {
     volume.reason || "–"]);
   const headings = ["Name", "State", "Primary", "Buddy", "Retained", "Used", "IOPS", "Reason"];
   return [createElement("div", "scrolling", createTable(headings, rows)),
-    nextName ? createElement("p", "muted", `The first ${rows.length}. Search for others.`) : ""];
+    nextName ? createElement("p", "muted", `The first ${rows.length}. Search for others.`) : "",
+    omission ? createElement("p", "muted", omission) : ""];
 }
 
 // A page is limited, so the results of `priorityQuery` precede those of `query`.
