@@ -2,12 +2,13 @@
 
 import json
 import time
+from pathlib import Path
 
 import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from gateways import Gateway
-from harness import SECTOR, wait_until
+from harness import GATEWAY_NAME, SECTOR, wait_until
 from nbd_tools import start_qemu, start_qemu_io
 from verified_load import VerifiedLoad
 
@@ -44,6 +45,9 @@ def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action):
         cluster.write_volume("spare", SECTOR)
         assert cluster.read_volume("spare", len(SECTOR)) == SECTOR
         cluster.run("snapshot", "create", "spare@first")
+        socket_path = Path(cluster.run_json("volume", "attach", "spare", "--name=vm", "--gateway",
+                                            GATEWAY_NAME, "--transport=vhost-user")["socket"])
+        assert socket_path.is_socket()
 
         start_time = time.monotonic()
         status = cluster.get_status()

@@ -56,7 +56,6 @@ Scope get_scope(const Request& request) {
     case Request::kListCells:
     case Request::kRemoveCell:
     case Request::kLocateVolumes:
-    case Request::kOpenSocket:
     // Without a name, these only get their error.
     case Request::kShowVolume:
     case Request::kResizeVolume:
@@ -79,6 +78,7 @@ Scope get_scope(const Request& request) {
     case Request::kCreateVolumes:
       return Scope::kNewVolumes;
     case Request::kFindGateway:
+    case Request::kOpenSocket:
       return Scope::kGateway;
     default:
       return Scope::kGivenCell;
@@ -137,7 +137,7 @@ void ClusterAdmin::call(Request request, const AdminCallOptions& options, AdminC
     case Scope::kNewVolumes:
       return create_volumes(cells_, request.create_volumes(), timeouts, std::move(callback));
     case Scope::kGateway:
-      return find_gateway(request, timeouts, std::move(callback));
+      return call_about_gateway(request, timeouts, std::move(callback));
     case Scope::kAllCells:
       if (request.has_get_status()) return fetch_status(timeouts, std::move(callback));
       if (request.has_get_upgrade_status()) return fetch_upgrade(timeouts, std::move(callback));
@@ -239,10 +239,11 @@ void ClusterAdmin::check_stop(const proto::CheckStop& selection, const CallTimeo
   });
 }
 
-// Only the root knows all gateways, and so whether there is only one.
-void ClusterAdmin::find_gateway(const Request& request, const CallTimeouts& timeouts,
-                                AdminCallback callback) {
-  const bool is_named = !request.find_gateway().name().empty();
+// Only the root knows all gateways, and so whether there is only one. Another cell knows those that
+// use it.
+void ClusterAdmin::call_about_gateway(const Request& request, const CallTimeouts& timeouts,
+                                      AdminCallback callback) {
+  const bool is_named = request.has_open_socket() || !request.find_gateway().name().empty();
   const CallTimeouts root_timeouts =
       is_named ? limit_timeouts(timeouts, kRootTimeout, kRootTimeout) : timeouts;
   cells_.call_cell(kRootCell, request, root_timeouts, [=, this](Result<proto::AdminReply> reply) {

@@ -35,8 +35,8 @@ class ClusterAdmin {
   void fetch_upgrade(const CallTimeouts& timeouts, AdminCallback callback);
   void check_stop(const proto::CheckStop& selection, const CallTimeouts& timeouts,
                   AdminCallback callback);
-  void find_gateway(const proto::AdminRequest& request, const CallTimeouts& timeouts,
-                    AdminCallback callback);
+  void call_about_gateway(const proto::AdminRequest& request, const CallTimeouts& timeouts,
+                          AdminCallback callback);
 
   CellCalls cells_;
 };
