@@ -79,8 +79,9 @@ class Geometry {
     return std::max(blocks, get_floor_blocks());
   }
   uint64_t get_checkpoint_blocks(uint64_t live_blocks) const {
-    return std::clamp(std::max(live_blocks / 16, shard_count_ * kMinBlocksPerShard),
-                      get_floor_blocks(), get_max_checkpoint_blocks());
+    return std::clamp(
+        std::max(live_blocks / kLiveBlocksPerLogBlock, shard_count_ * kMinBlocksPerShard),
+        get_floor_blocks(), get_max_checkpoint_blocks());
   }
 
   // Bounds the pages of dropped runs that one checkpoint reads.
@@ -90,11 +91,15 @@ class Geometry {
   // Smaller directories are stored in the manifest instead of a page of their own.
   uint64_t get_max_inline_directory_bytes() const { return max_page_records_; }
   // A shard is split at twice this size. Each checkpoint rewrites a page of every changed shard, so
-  // their number is bounded.
+  // their number is bounded. Sequential writes make it rewrite whole shards, so those of a small
+  // store are as short as its log.
   uint64_t get_shard_records(uint64_t live_blocks) const {
     const uint64_t record_count =
         std::max(live_blocks, index_blocks_ / kMetadataCopies * max_page_records_ / 2);
-    return std::max(max_page_records_ * max_page_records_, record_count / kMaxShardCount);
+    const uint64_t usual_count = max_page_records_ * max_page_records_;
+    const uint64_t small_count =
+        std::max({record_count / kLiveBlocksPerLogBlock, usual_count / 16, max_page_records_});
+    return std::max(std::min(small_count, usual_count), record_count / kMaxShardCount);
   }
 
   // The cleaner runs above this much garbage. More garbage makes cleaning cheaper, so a store may
@@ -148,6 +153,7 @@ class Geometry {
 
  private:
   static constexpr uint64_t kMaxLogBlocks = 512 * kMiB / kBlockBytes;
+  static constexpr uint64_t kLiveBlocksPerLogBlock = 16;
   static constexpr uint64_t kSmallStoreBlocks = 64 * kMiB / kBlockBytes;
   static constexpr uint64_t kMaxBurstBlocks = 2 * kGiB / kBlockBytes;
   static constexpr uint64_t kSustainedBlocksPerSecond = 64 * kMiB / kBlockBytes;
