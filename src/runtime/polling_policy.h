@@ -13,7 +13,8 @@ namespace buddy {
 // Independent requests arrive on streams that have been silent. See journal/lone-writes.md.
 class PollingPolicy {
  public:
-  static constexpr Duration kPollingDuration = 500us;
+  // Longer than a gateway's wait for a write to disks that need a flush.
+  static constexpr Duration kPollingDuration = 800us;
 
   struct StreamState {
     Duration reply_deadline{};  // As a value of total_wait_.
