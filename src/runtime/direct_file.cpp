@@ -17,7 +17,7 @@
 namespace buddy {
 namespace {
 
-// Reads check the file's path this often. Writes and syncs always do.
+// Reads check the file's path this often. Writes and syncs need a check that follows their start.
 constexpr Duration kPathCheckInterval = 500ms;
 
 using FileStatus = struct statx;
@@ -29,10 +29,13 @@ bool read_status(const std::string& path, FileStatus& status) {
 
 struct FileState {
   // Fails from the moment at which `path` no longer names this file with its content.
-  const Result<>& check_path(bool is_read) {
+  // `start_check_count` is the value of check_count at the start of the request.
+  const Result<>& check_path(bool is_read, uint64_t start_check_count) {
+    if (!path_result || check_count > start_check_count) return path_result;
     const auto now = std::chrono::steady_clock::now();
-    if (!path_result || (is_read && now < path_check_time + kPathCheckInterval)) return path_result;
+    if (is_read && now < path_check_time + kPathCheckInterval) return path_result;
     path_check_time = now;
+    ++check_count;
     FileStatus current{};
     const char* change = nullptr;
     if (!read_status(path, current)) {
@@ -55,6 +58,7 @@ struct FileState {
   FileStatus status{};
   Result<> path_result;
   std::chrono::steady_clock::time_point path_check_time;
+  uint64_t check_count = 0;
 };
 
 enum class Action { kRead, kWrite, kSync, kAllocate, kDeallocate };
@@ -72,7 +76,9 @@ struct RequestParameters {
 class Request : public std::enable_shared_from_this<Request> {
  public:
   Request(std::shared_ptr<FileState> file, RequestParameters parameters)
-      : file_(std::move(file)), parameters_(std::move(parameters)) {
+      : file_(std::move(file)),
+        parameters_(std::move(parameters)),
+        start_check_count_(file_->check_count) {
     for (const Buffer& buffer : parameters_.buffers) remaining_.append(buffer.span());
   }
 
@@ -128,7 +134,10 @@ class Request : public std::enable_shared_from_this<Request> {
            parameters_.offset_bytes >= static_cast<uint64_t>(status.st_size);
   }
 
-  void finish() { parameters_.callback(file_->check_path(parameters_.action == Action::kRead)); }
+  void finish() {
+    parameters_.callback(
+        file_->check_path(parameters_.action == Action::kRead, start_check_count_));
+  }
 
   void fail(int error_number) {
     static constexpr std::array kActionNames = {"read", "write", "sync", "allocate", "deallocate"};
@@ -141,6 +150,7 @@ class Request : public std::enable_shared_from_this<Request> {
 
   std::shared_ptr<FileState> file_;
   RequestParameters parameters_;
+  const uint64_t start_check_count_;
   IoVectorList remaining_;
   RingOperation operation_{[this](const Completion& done) { handle_result(done.result); }};
 };
