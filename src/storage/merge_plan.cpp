@@ -168,7 +168,8 @@ Task<MergePlan> plan_merges(Device& device, const Geometry& geometry, const Segm
                             const CopyTable& copies, Cleaner& cleaner, MergePolicy policy) {
   const uint64_t checkpoint_blocks = geometry.get_checkpoint_blocks(table.get_live_blocks());
   uint64_t defragmentation_budget =
-      std::ceil(cleaner.get_defragmentation_blocks() * policy.budget_share);
+      std::ceil(std::min(cleaner.get_defragmentation_blocks(), policy.max_defragmented_blocks) *
+                policy.budget_share);
   uint64_t change_count = 0;
   MergePlan plan;
   std::vector<DueMerge> due_merges;

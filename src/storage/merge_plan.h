@@ -38,6 +38,7 @@ struct MergePolicy {
   bool is_eager = false;
   // Also defragments shards that no read has asked for.
   bool defragments_all = false;
+  uint64_t max_defragmented_blocks = UINT64_MAX;
   // Without cleaning, a checkpoint moves no data and appends nothing to the log.
   bool may_clean = true;
   // Scales the budgets of all work that can be deferred. Above 0, and at most 1.

@@ -11,6 +11,9 @@ constexpr Duration kTickInterval = 1s;
 constexpr int kTicksUntilIdle = 3;
 // With fewer reads per tick, an idle store defragments its copies.
 constexpr uint64_t kMaxIdleReads = 16;
+// A busy store defragments in steps of this size, with a pause after each.
+constexpr uint64_t kDefragmentationStepBlocks = 32 * kMiB / kBlockBytes;
+constexpr Duration kDefragmentationPause = 1500ms;
 constexpr uint64_t kMinBackgroundDepth = 2;
 constexpr Duration kPacingInterval = 500us;
 // The share of a checkpoint's allowance of writes that is admitted at its start, and by its end.
@@ -114,15 +117,19 @@ void Scheduler::handle_tick() {
 
 MergePolicy Scheduler::get_merge_policy() const {
   const bool is_idle = idle_tick_count_ >= kTicksUntilIdle;
+  const bool defragments_all = is_idle && read_count_ + previous_read_count_ <= kMaxIdleReads;
+  const uint64_t step_blocks =
+      runtime_.get_time() < next_defragmentation_time_ ? 0 : kDefragmentationStepBlocks;
   return {.is_eager = is_idle || are_merges_eager_ || engine_.pool.is_file_system_full() ||
                       live_blocks_ >= engine_.geometry.get_max_live_blocks(),
-          .defragments_all = is_idle && read_count_ + previous_read_count_ <= kMaxIdleReads};
+          .defragments_all = defragments_all,
+          .max_defragmented_blocks = defragments_all ? UINT64_MAX : step_blocks};
 }
 
 void Scheduler::check_fragmentation() {
   const MergePolicy policy = get_merge_policy();
   needs_defragmentation_ =
-      engine_.cleaner.get_defragmentation_blocks() > 0 &&
+      engine_.cleaner.get_defragmentation_blocks() > 0 && policy.max_defragmented_blocks > 0 &&
       std::ranges::any_of(engine_.copies.get_copies(), [&policy](const auto& entry) {
         return entry.second.state.exists && needs_defragmentation(*entry.second.shards, policy);
       });
@@ -192,7 +199,10 @@ Task<> Scheduler::run_checkpoints() {
                    1 - kFinalWriteShare, 1.0);
     // request_merges may be called after this checkpoint has planned its merges.
     has_deferred_merges_ = false;
+    const uint64_t defragmented_count = engine_.merger.get_defragmented_block_count();
     const bool is_any_deferred = co_await write_checkpoint(engine_, policy);
+    if (engine_.merger.get_defragmented_block_count() > defragmented_count)
+      next_defragmentation_time_ = runtime_.get_time() + kDefragmentationPause;
     has_deferred_merges_ |= is_any_deferred;
     update_after_checkpoint();
     ++checkpoint_count_;

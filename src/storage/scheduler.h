@@ -79,6 +79,7 @@ class Scheduler {
   bool has_deferred_merges_ = false;
   bool are_merges_eager_ = false;
   bool needs_defragmentation_ = false;
+  MonotonicTime next_defragmentation_time_{};  // Unless the store is idle.
   // The largest write that was refused for lack of space and has not been admitted since.
   uint64_t refused_blocks_ = 0;
   // The first and the latest refusal since a write was admitted.
