@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include <boost/container/small_vector.hpp>
+
 #include "common/log.h"
 
 namespace buddy::storage {
@@ -14,6 +16,20 @@ constexpr int kBlockReadAttempts = 3;
 constexpr int kReliabilityReads = 32;
 constexpr Duration kSpaceRetryInterval = 1s;
 constexpr Duration kReadRetryInterval = 100ms;
+// Transferring this many blocks costs a device about as much as another read.
+constexpr size_t kMaxBridgedBlocks = 7;
+
+// Returns the end of the blocks from `first` on that one read covers. It spans gaps of up to
+// max_gap_blocks that lie elsewhere, as after small overwrites of a long write.
+size_t find_run_end(std::span<const Location> locations, size_t first, size_t max_gap_blocks) {
+  size_t end = first + 1;
+  for (size_t index = end;
+       index < locations.size() && locations[index] != 0 && index <= end + max_gap_blocks;
+       ++index) {
+    if (locations[index] == locations[first] + index - first) end = index + 1;
+  }
+  return end;
+}
 
 bool is_aligned(const Buffer& buffer) {
   return reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes == 0;
@@ -259,18 +275,40 @@ Duration Device::get_oldest_io_age() const {
 
 Task<std::set<Location>> read_locations(Device& device, std::span<const Location> locations,
                                         Buffer destination, IoPriority priority) {
-  std::vector<Task<std::vector<Location>>> reads;
+  // A replaced block may lie in a bad sector, which would then delay every read across it.
+  const size_t max_gap_blocks =
+      device.get_counters().unreadable_block_count == 0 ? kMaxBridgedBlocks : 0;
+  boost::container::small_vector<Task<std::vector<Location>>, 1> reads;
+  // The blocks in the gaps are read here, and replace what the runs have read in their place.
+  std::vector<size_t> gap_indexes;
+  std::vector<Location> gap_locations;
   for (size_t first = 0, end = 1; first < locations.size(); first = end++) {
     if (locations[first] == 0) continue;
-    while (end < locations.size() && locations[end] == locations[end - 1] + 1) ++end;
+    end = find_run_end(locations, first, max_gap_blocks);
+    for (size_t index = first; index < end; ++index) {
+      if (locations[index] == locations[first] + index - first) continue;
+      gap_indexes.push_back(index);
+      gap_locations.push_back(locations[index]);
+    }
     reads.push_back(device.read(locations[first],
                                 destination.slice(first * kBlockBytes, (end - first) * kBlockBytes),
                                 priority));
   }
   std::set<Location> all_unreadable;
+  Buffer gap_data;
+  if (!gap_locations.empty()) {
+    gap_data = Buffer::allocate_aligned(gap_locations.size() * kBlockBytes);
+    all_unreadable = co_await read_locations(device, gap_locations, gap_data, priority);
+  }
   for (auto& read : reads) {
     const std::vector<Location> unreadable = co_await read;
-    all_unreadable.insert(unreadable.begin(), unreadable.end());
+    for (const Location location : unreadable) {
+      if (std::ranges::count(locations, location) > 0) all_unreadable.insert(location);
+    }
+  }
+  for (size_t index = 0; index < gap_indexes.size(); ++index) {
+    copy_bytes(get_block(gap_data, index).span(),
+               destination.data() + gap_indexes[index] * kBlockBytes);
   }
   co_return all_unreadable;
 }

@@ -113,8 +113,9 @@ class Device {
   std::unique_ptr<Timer> read_retry_timer_;
 };
 
-// Reads locations[i] into block i of `destination`, with one operation per consecutive run. Blocks
-// whose location is 0 are left unchanged. Returns the locations that are unreadable.
+// Reads locations[i] into block i of `destination`, with one operation per run of mostly
+// consecutive locations. Blocks whose location is 0 are left unchanged. Returns the locations that
+// are unreadable.
 Task<std::set<Location>> read_locations(Device& device, std::span<const Location> locations,
                                         Buffer destination, IoPriority priority);
 

@@ -173,6 +173,35 @@ class StoreDefragmentationTest : public StoreLoadTest {
   }
 };
 
+TEST_F(StoreLoadTest, ReadOfLongWriteSpansReplacedBlocks) {
+  format_store(kGiB);
+  const Sequence old_sequence = write_blocks(kVolume, 0, 64);
+  wait_until_durable();
+  Buffer expected = make_data(0, 64, old_sequence);
+  for (const uint64_t block : {40, 3, 20, 21, 10}) {
+    fill_block(get_block(expected, block).data(), block, write_blocks(kVolume, block, 1));
+    wait_until_durable();
+  }
+  const auto count_reads = [&] {
+    const uint64_t read_count = get_metric("reads_total");
+    const ReadResult result = read_blocks(kVolume, 0, 64);
+    EXPECT_TRUE(result.damaged_blocks.empty());
+    EXPECT_TRUE(are_equal(result.data.span(), expected.span()));
+    return get_metric("reads_total") - read_count;
+  };
+  EXPECT_EQ(count_reads(), 1U + 5);
+
+  // A bad sector in a replaced block is no damage, and delays only one read.
+  const Buffer replaced = make_data(10, 1, old_sequence);
+  get_file().add_bad_sector(
+      get_file()
+          .find_blocks([&](ByteSpan stored) { return are_equal(stored, replaced.span()); })
+          .at(0),
+      /*is_permanent=*/true);
+  count_reads();
+  EXPECT_EQ(count_reads(), 5U + 5);
+}
+
 TEST_F(StoreDefragmentationTest, IdleStoreDefragments) {
   world.run_for(10s);
   EXPECT_LT(measure_sequential_reads(), 2);
