@@ -5,6 +5,7 @@
 
 #include "common/buffer_pool.h"
 #include "common/check.h"
+#include "common/recycling_allocator.h"
 #include "common/units.h"
 
 namespace buddy {
@@ -27,7 +28,8 @@ static_assert(std::endian::native == std::endian::little, "packed structures are
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
   if (is_pooled(size)) return {get_pool().allocate_bytes(size), size};
-  return {std::make_shared_for_overwrite<std::byte[]>(size), size};
+  return {std::allocate_shared_for_overwrite<std::byte[]>(RecyclingAllocator<std::byte>(), size),
+          size};
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {

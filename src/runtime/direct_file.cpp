@@ -8,6 +8,7 @@
 #include <chrono>
 
 #include "common/log.h"
+#include "common/recycling_allocator.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_extents.h"
 #include "runtime/file_system.h"
@@ -207,7 +208,8 @@ class DirectFile final : public File {
 
  private:
   void start_request(RequestParameters parameters) {
-    std::make_shared<Request>(state_, std::move(parameters))->start();
+    std::allocate_shared<Request>(RecyclingAllocator<Request>(), state_, std::move(parameters))
+        ->start();
   }
 
   std::shared_ptr<FileState> state_;

@@ -11,7 +11,16 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "common/recycling_allocator.h"
+
 namespace buddy::storage {
+
+// A base of promise types.
+struct RecycledFrame {
+  // NOLINTNEXTLINE(misc-new-delete-overloads): a coroutine calls the sized operator delete.
+  static void* operator new(size_t size_bytes) { return allocate_recycled(size_bytes); }
+  static void operator delete(void* frame, size_t size_bytes) { free_recycled(frame, size_bytes); }
+};
 
 template <typename Value>
 struct TaskResult {
@@ -36,7 +45,7 @@ class [[nodiscard]] Task {
     std::coroutine_handle<> await_suspend(Handle task) noexcept { return task.promise().caller; }
   };
 
-  struct promise_type : TaskResult<Value> {
+  struct promise_type : TaskResult<Value>, RecycledFrame {
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_never initial_suspend() { return {}; }
     ResumeCaller final_suspend() noexcept { return {}; }
@@ -77,7 +86,7 @@ class TaskScope {
   };
   using Hook =
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-  struct Promise : Hook {
+  struct Promise : Hook, RecycledFrame {
     Promise(TaskScope& scope, Task<>& /*task*/) { scope.roots_.push_back(*this); }
     Root get_return_object() { return {}; }
     std::suspend_never initial_suspend() { return {}; }
