@@ -10,13 +10,6 @@ namespace {
 
 constexpr size_t kExtendedAdmissionCount = 16 * kMaxRequestsInFlight;
 
-bool are_conflicting(const VolumeRequest& earlier, const VolumeRequest& later) {
-  if (!earlier.has_range() || !later.has_range()) return earlier.has_range() == later.has_range();
-  return earlier.offset_bytes < later.get_end_bytes() &&
-         later.offset_bytes < earlier.get_end_bytes() &&
-         (earlier.is_modification() || later.is_modification());
-}
-
 // `earlier` is the last request that conflicts with `later`, whose timeout becomes that of
 // `earlier`.
 bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
@@ -28,6 +21,13 @@ bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
 
 }  // namespace
 
+// The requests without a range share a byte beyond every volume.
+RequestQueue::Footprint::Footprint(RequestList::iterator owner)
+    : request(owner),
+      offset_bytes(owner->has_range() ? owner->offset_bytes : UINT64_MAX - 1),
+      end_bytes(owner->has_range() ? owner->get_end_bytes() : UINT64_MAX),
+      is_exclusive(!owner->has_range() || owner->is_modification()) {}
+
 void RequestQueue::push(VolumeRequest request) {
   waiting_.push_back(std::move(request));
   if (!waiting_.back().has_range()) return admit_request(std::prev(waiting_.end()));
@@ -36,9 +36,11 @@ void RequestQueue::push(VolumeRequest request) {
 
 void RequestQueue::remove(RequestList::iterator request, RequestList& destination) {
   std::erase(ready_, request);
-  for (auto later = std::next(request); blocked_count_ > 0 && later != admitted_.end(); ++later) {
-    if (later->blocker_count > 0 && are_conflicting(*request, *later)) remove_blocker(later);
+  const auto removed = std::ranges::find(footprints_, request, &Footprint::request);
+  for (auto later = removed + 1; blocked_count_ > 0 && later != footprints_.end(); ++later) {
+    if (later->conflicts_with(*removed)) remove_blocker(later->request);
   }
+  footprints_.erase(removed);
   if (request->blocker_count > 0) --blocked_count_;
   destination.splice(destination.end(), admitted_, request);
   for (VolumeRequest& merged : request->merged_writes) merged.error = request->error;
@@ -80,11 +82,12 @@ void RequestQueue::admit_waiting_requests() {
 
 void RequestQueue::admit_request(RequestList::iterator request) {
   VolumeRequest* last_blocker = nullptr;
-  for (VolumeRequest& earlier : admitted_) {
-    if (!are_conflicting(earlier, *request)) continue;
+  const Footprint footprint(request);
+  for (const Footprint& earlier : footprints_) {
+    if (!earlier.conflicts_with(footprint)) continue;
     ++request->blocker_count;
-    if (earlier.is_modification() || !is_bug_seeded("write_is_merged_across_read"))
-      last_blocker = &earlier;
+    if (earlier.is_exclusive || !is_bug_seeded("write_is_merged_across_read"))
+      last_blocker = &*earlier.request;
   }
   if (last_blocker != nullptr && can_merge(*last_blocker, *request)) {
     last_blocker->data = std::exchange(request->data, {});
@@ -92,6 +95,7 @@ void RequestQueue::admit_request(RequestList::iterator request) {
     return;
   }
   admitted_.splice(admitted_.end(), waiting_, request);
+  footprints_.push_back(footprint);
   if (request->blocker_count == 0) {
     ready_.push_back(request);
   } else {

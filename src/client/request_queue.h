@@ -36,12 +36,28 @@ class RequestQueue {
   RequestPart take_ready_part(size_t index, uint64_t max_bytes);
 
  private:
+  // What decides a request's conflicts. A search of these is faster than one of the requests.
+  struct Footprint {
+    explicit Footprint(RequestList::iterator owner);
+
+    bool conflicts_with(const Footprint& other) const {
+      return offset_bytes < other.end_bytes && other.offset_bytes < end_bytes &&
+             (is_exclusive || other.is_exclusive);
+    }
+
+    RequestList::iterator request;
+    uint64_t offset_bytes;
+    uint64_t end_bytes;
+    bool is_exclusive;
+  };
+
   void remove_blocker(RequestList::iterator blocked);
   void admit_waiting_requests();
   void admit_request(RequestList::iterator request);
 
   size_t max_admitted_count_ = kMaxRequestsInFlight;  // Bounds the cost of the conflict checks.
   RequestList admitted_;
+  std::vector<Footprint> footprints_;  // Of admitted_, in the same order.
   RequestList waiting_;
   std::vector<RequestList::iterator> ready_;
   size_t blocked_count_ = 0;
