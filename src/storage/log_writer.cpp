@@ -8,9 +8,6 @@ namespace {
 
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
-// Or while one with this many mutations is. Requests then arrive in groups, which a second write
-// would halve. See journal/request-costs.md.
-constexpr uint64_t kMinGroupMutations = 8;
 constexpr size_t kMaxWrites = kIntentLocations.size();
 // A header, a data block and a trailer. A batch without data is padded to this size, so that its
 // header and its trailer are not adjacent.
@@ -152,19 +149,14 @@ void LogWriter::schedule_submission() {
   if (submitted_count_ < batches_.size() && !submit_timer_->is_started()) submit_timer_->start(0s);
 }
 
-bool LogWriter::must_open_batch_wait() const {
-  const BatchHeader& header = batches_.back().header;
-  // The rest of a mutation that spans batches must not wait for a second round of writes.
-  if (submitted_count_ == 0 || (!header.checksums.empty() && header.operations.empty()))
-    return false;
-  return submitted_count_ >= kMaxWritesBeforeOpenBatch ||
-         batches_.front().position - durable_position_ >= kMinGroupMutations;
-}
-
 void LogWriter::submit_batches() {
   while (submitted_count_ < std::min(batches_.size(), kMaxWrites)) {
     if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
-      if (must_open_batch_wait() || is_deferred_()) return;
+      // The rest of a mutation that spans batches must not wait for a second round of writes.
+      const bool continues_group =
+          !batches_.back().header.checksums.empty() && batches_.back().header.operations.empty();
+      if (submitted_count_ >= kMaxWritesBeforeOpenBatch && !continues_group) return;
+      if (is_deferred_()) return;
       close_batch();
     }
     tasks_.adopt(write_batch(batches_[submitted_count_++]));

@@ -86,7 +86,6 @@ class LogWriter {
   static size_t get_free_bytes(const Batch& batch);
   uint64_t get_free_blocks(const Batch& batch) const;
   Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
-  bool must_open_batch_wait() const;
   void submit_batches();
   Task<> write_batch(Batch& batch);
   void complete_oldest_batch();
