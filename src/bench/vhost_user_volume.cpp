@@ -101,7 +101,6 @@ class VhostUserVolume final : public GatewayVolume {
                                {driver_->get_address(data.data()), data.size()});
       driver_->publish_head(0, slot);
       if (!kick_timer_->is_started()) kick_timer_->start(Duration::zero());
-      call_->record_reply();
     }
   }
 

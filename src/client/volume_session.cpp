@@ -178,10 +178,12 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     part->request->awaits_space = false;
     resumable_part_count_ = deferred_parts_.size();
   }
+  const MonotonicTime now = context_.runtime.get_time();
   // The retries of an unavailable block could otherwise fill a window that never grows.
   if (reply.status == ReplyStatus::kOk || is_data_unavailable(reply.status))
-    flow_control_.handle_reply(*part, reply, context_.runtime.get_time());
+    flow_control_.handle_reply(*part, reply, now);
   if (reply.status == ReplyStatus::kOk) {
+    chain_detector_.record_reply(now, now - part->send_time);
     acknowledged_sequence_ = std::max(acknowledged_sequence_, reply.committed_sequence);
     handle_success(part, std::move(payload));
   } else if (is_final(reply.status)) {
@@ -390,6 +392,12 @@ void VolumeSession::send_part(RequestPart& part) {
   if (request.change) header.length_bytes += (part.send_time - request.submit_time) / 1ms;
   if (part.operation == Operation::kReserve) header.length_bytes = table_version_;
   if (!request.has_range() && client_wait_.has_expired()) header.flags |= kWaitExpiredFlag;
+  if (request.has_range() &&
+      chain_detector_.record_request(part.send_time, part.get_transfer_bytes(),
+                                     parts_.size() - 1) &&
+      context_.runtime.start_polling()) {
+    header.flags |= kPollingFlag;
+  }
   // Refused data would congest the links that the failover needs. No primary has epoch 0, so a
   // probe is answered with kNotPrimary or kWrongEpoch.
   part.is_probe = part.operation == Operation::kWrite && last_refusal_ == ReplyStatus::kNotPrimary;

@@ -12,6 +12,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "client/chain_detector.h"
 #include "client/client_context.h"
 #include "client/client_wait.h"
 #include "client/completion_queue.h"
@@ -169,6 +170,7 @@ class VolumeSession final : public ServerLink::User,
   FlowControl flow_control_;
   bool is_resend_deferred_ = false;  // A part waits for flow_control_.
   VolumeThrottle throttle_;
+  ChainDetector chain_detector_;
 
   // Both are reset by a success or a new epoch.
   Duration retry_delay_{};

@@ -47,6 +47,8 @@ class PeerLink {
   // session before this call has then arrived.
   virtual uint64_t request_echo(VolumeId volume) = 0;
   virtual uint64_t get_echoed_number() const = 0;
+  // Makes the peer call Runtime::start_polling.
+  virtual void request_polling() {}
   // See ChannelMonitor::record_reply.
   virtual void record_reply(MonotonicTime send_time, Duration round_trip) = 0;
 

@@ -92,6 +92,8 @@ inline constexpr uint32_t kReaderFlag = 2;
 // Primaries have answered kWaitingForClient for kClientPresenceTimeout in total, so only a
 // connected client counts as alive. Each new primary would otherwise restart the wait.
 inline constexpr uint32_t kWaitExpiredFlag = 4;
+// On a request with a range: the client polls for the reply, and asks both members to poll too.
+inline constexpr uint32_t kPollingFlag = 8;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {

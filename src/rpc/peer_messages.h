@@ -33,8 +33,9 @@ struct PeerHeartbeat {
   uint16_t condition = 0;  // A proto::ServerCondition.
   // The limit of the receiver's UnreservedWindow, in units of kMaxRequestBytes.
   uint16_t unreserved_window_size = 0;
-  uint16_t needs_link = 0;
-  uint16_t space_shortage = 0;  // A SpaceShortage.
+  uint8_t needs_link = 0;
+  uint8_t requests_polling = 0;  // See kPollingFlag.
+  uint16_t space_shortage = 0;   // A SpaceShortage.
 };
 
 // Primary to buddy: continue `epoch` on this channel.

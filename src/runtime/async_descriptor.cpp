@@ -25,8 +25,6 @@ class DescriptorState : public std::enable_shared_from_this<DescriptorState> {
     start_poll();
   }
 
-  void record_reply() { context_.polling_policy.record_send(polling_state_, 0); }
-
   void signal_event() {
     is_signal_due_ = write_.is_in_flight();
     if (is_signal_due_) return;
@@ -53,7 +51,6 @@ class DescriptorState : public std::enable_shared_from_this<DescriptorState> {
   void handle_poll(int result) {
     if (is_closed_) return;
     if (!poll_.is_in_flight()) retry_timer_->start(result < 0 ? kPollRetryDelay : 0s);
-    context_.polling_policy.record_receive(polling_state_, 0);
     on_input_();
   }
 
@@ -61,7 +58,6 @@ class DescriptorState : public std::enable_shared_from_this<DescriptorState> {
   const FileDescriptor descriptor_;
   std::function<void()> on_input_;
   std::unique_ptr<Timer> retry_timer_;
-  PollingPolicy::StreamState polling_state_;
   bool is_signal_due_ = false;
   bool is_closed_ = false;
   RingOperation poll_{[this](const Completion& done) { handle_poll(done.result); }};
@@ -79,7 +75,6 @@ class RingDescriptor final : public AsyncDescriptor {
   void watch_input(std::function<void()> on_input) override {
     state_->watch_input(std::move(on_input));
   }
-  void record_reply() override { state_->record_reply(); }
   void signal_event() override { state_->signal_event(); }
 
  private:

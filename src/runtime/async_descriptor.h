@@ -19,8 +19,6 @@ class AsyncDescriptor {
   // Runs `on_input` if the descriptor is readable or hung up now, and whenever further input
   // arrives, whether or not the earlier input has been read. Call it at most once.
   virtual void watch_input(std::function<void()> on_input) = 0;
-  // Tells the loop's polling policy that a reply has left, which input may follow at once.
-  virtual void record_reply() = 0;
   // Adds 1 to an eventfd before the loop blocks. A full counter does not block the loop.
   virtual void signal_event() = 0;
 };

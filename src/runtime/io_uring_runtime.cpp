@@ -29,6 +29,7 @@ constexpr int kMaxImmediateRounds = 4;
 // before its failure timers expire.
 constexpr Duration kMinGap = 20ms;
 constexpr Duration kMaxTimerHold = 100ms;
+constexpr Duration kPollingDuration = 2ms;
 
 std::atomic<const CallbackQueue*> termination_queue = nullptr;
 std::atomic<bool> is_termination_pending = false;
@@ -111,6 +112,11 @@ class IoUringLoop final : public EventLoop {
     return 1s * time.tv_sec + 1ns * time.tv_nsec - polling_time_;
   }
 
+  bool start_polling() override {
+    context_.polling_deadline = read_clock() + kPollingDuration;
+    return true;
+  }
+
   std::unique_ptr<Timer> create_timer(std::function<void()> callback) override {
     return context_.timers.create_timer(std::move(callback));
   }
@@ -184,13 +190,10 @@ class IoUringLoop final : public EventLoop {
         context_.timers.get_next_deadline().value_or(MonotonicTime::max());
     if (deadline <= start_time) return ring.submit();
 
-    if (!context_.polling_policy.should_poll()) {
-      block_until(deadline, start_time);
-    } else if (!poll_until(std::min(deadline, start_time + PollingPolicy::kPollingDuration))) {
+    if (context_.polling_deadline <= start_time) context_.polling_deadline.reset();
+    if (!context_.polling_deadline) return block_until(deadline, start_time);
+    if (!poll_until(std::min(deadline, *context_.polling_deadline)))
       block_until(deadline, read_clock());
-    }
-    const MonotonicTime end_time = read_clock();
-    context_.polling_policy.record_wait(end_time - start_time, /*is_timeout=*/end_time >= deadline);
   }
 
   void block_until(MonotonicTime deadline, MonotonicTime now) {

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "runtime/polling_policy.h"
 #include "runtime/ring.h"
 #include "runtime/timer_queue.h"
 
@@ -13,7 +12,7 @@ struct LoopContext {
   TimerQueue timers;
   // Its timers run after all others of an iteration, so that each stream sends once.
   TimerQueue send_timers;
-  PollingPolicy polling_policy;
+  std::optional<MonotonicTime> polling_deadline;  // Empty while the loop blocks.
   // Declared last, because it keeps closed streams and their timers until it is destroyed.
   std::unique_ptr<Ring> ring;
 };

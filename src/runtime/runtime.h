@@ -175,6 +175,9 @@ class Runtime {
   // The total time for which the event loop has worked instead of waiting, or 0 if it is unknown.
   virtual Duration get_busy_time() { return {}; }
 
+  // Makes the event loop poll instead of blocking for the next 2 ms. Returns false if it cannot.
+  virtual bool start_polling() { return false; }
+
   virtual std::unique_ptr<Timer> create_timer(std::function<void()> callback) = 0;
 
   // An address is "host:port", "[IPv6]:port" or "unix:/path".

@@ -243,7 +243,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // the end again.
     if (result == 0 && is_receive_paused_) return;
     if (result > 0) {
-      context_.polling_policy.record_receive(polling_state_, result);
       if (direct_receive) {
         deliver_direct_bytes(*direct_receive, result);
       } else {
@@ -286,7 +285,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // A polling loop would save nothing, and the additional request delays its disk I/O.
   bool may_defer_send_completion() const {
     return !has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
-           !context_.polling_policy.should_poll() && handlers_.may_defer_drained &&
+           !context_.polling_deadline && handlers_.may_defer_drained &&
            handlers_.may_defer_drained();
   }
 
@@ -296,7 +295,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (send_deadline_ != MonotonicTime::max() && read_clock() > send_deadline_) {
       return fail({ErrorCode::kTimeout, fmt::format("send deadline passed for {}", peer_name_)});
     }
-    context_.polling_policy.record_send(polling_state_, get_unsent_bytes());
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     if (vectors.size() < IOV_MAX && may_defer_send_completion()) {
@@ -348,7 +346,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FileDescriptor socket_;
   Stream::Handlers handlers_;
   std::unique_ptr<Timer> failure_timer_;
-  PollingPolicy::StreamState polling_state_;
 
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;

@@ -249,6 +249,7 @@ void Link::close_connection() {
 
 void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   if (heartbeat.needs_link != 0) last_needed_time_ = context_.runtime.get_time();
+  if (heartbeat.requests_polling != 0) context_.runtime.start_polling();
   peer_space_shortage_ = SpaceShortage{heartbeat.space_shortage};
   unreserved_window_.set_limit(heartbeat.unreserved_window_size * kMaxRequestBytes);
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);

@@ -55,6 +55,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   SpaceShortage get_space_shortage() const override { return peer_space_shortage_; }
   UnreservedWindow& get_unreserved_window() override { return unreserved_window_; }
   uint64_t request_echo(VolumeId volume) override;
+  void request_polling() override { send_heartbeat({.requests_polling = 1}); }
   uint64_t get_echoed_number() const override { return echoed_number_; }
   void record_reply(MonotonicTime send_time, Duration round_trip) override {
     monitor_.record_reply(send_time, round_trip);

@@ -41,7 +41,6 @@ class ManualDescriptorLoop final : public DescriptorLoop {
       epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = &on_input_}};
       CHECK_EQ(epoll_ctl(epoll_, EPOLL_CTL_ADD, get(), &event), 0);
     }
-    void record_reply() override {}
     void signal_event() override { eventfd_write(get(), 1); }
 
    private:

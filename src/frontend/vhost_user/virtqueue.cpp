@@ -157,7 +157,6 @@ void Virtqueue::complete_chain(uint16_t head, uint32_t written_bytes) {
 void Virtqueue::notify_guest() {
   const uint16_t previous_index = std::exchange(notified_index_, used_ring_.get_index());
   if (previous_index == notified_index_ || state_ == State::kStopped) return;
-  settings_.kick->record_reply();
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const bool is_awaited =
       has_event_index_ ? vring_need_event(load_shared(available_ring_->ring[settings_.size]),

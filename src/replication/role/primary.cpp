@@ -78,6 +78,7 @@ void Primary::handle_request(PendingRequest request) {
   }
   if (is_control_operation(request.header.operation))
     return handle_control_request(std::move(request));
+  if ((request.header.flags & kPollingFlag) != 0) log_.start_polling();
   // A snapshot never changes, so even a deposed primary has its content right.
   if (request.header.snapshots.selected != 0) return start_query({std::move(request)});
   if (is_query(request.header.operation)) {

@@ -36,6 +36,9 @@ class PrimaryLog {
   bool is_confirmed(uint64_t number) const {
     return is_joined() && link_->get_echoed_number() >= number;
   }
+  void start_polling() {
+    if (runtime_.start_polling()) link_->request_polling();
+  }
   // Aborts unless the entry at `sequence` is committed, and durable on both members of this epoch.
   void check_acknowledgement(Sequence sequence) const;
 
