@@ -345,6 +345,12 @@ Result<> SimulatedClient::check_error(VolumeId volume, const Error& error,
       std::ranges::any_of(observations_.guest_open_counts, is_shared_name)) {
     return {};
   }
+  // The schedules delete without a reservation, which locks the name for its next volume.
+  const auto is_locked_by_deletion = [&](const auto& deleted) {
+    return error.message.find(fmt::format("volume '{}' has a locked name", deleted.second)) !=
+           std::string::npos;
+  };
+  if (std::ranges::any_of(observations_.deleted_volumes, is_locked_by_deletion)) return {};
   const VolumeHistory& history = observations_.histories[volume];
   const bool has_competitor =
       attachment == 0 ? history.has_competing_attaches() : history.may_be_fenced(attachment);
