@@ -41,6 +41,7 @@ COLUMNS = [
     "suspicions", "misses",
 ]
 WINDOW_SECONDS = 10
+MIN_REFERENCE_SECONDS = 60
 MAX_P99_RATIO = 1.2
 MAX_P99_INCREASE_MS = 1
 # Above this use, two zones cannot keep the fault-free p99 even without re-copy.
@@ -109,8 +110,10 @@ def format_row(cells: list[str]) -> str:
 def measure_case(buddy: Path, case: Case) -> list[str]:
     """Returns the cells of COLUMNS."""
     report = run_simulation(buddy, case, f"--timeout={MAX_HEAL_SECONDS}")
-    # The references cover the same windows.
-    timeout = f"--timeout={len(report['timeline'][GROUP_KEYS[0]]) + WINDOW_SECONDS - 1}"
+    # The references cover the same windows. After a short outage they may end sooner, which saves
+    # time and can only lower their worst p99.
+    observed_seconds = len(report["timeline"][GROUP_KEYS[0]]) + WINDOW_SECONDS - 1
+    timeout = f"--timeout={min(observed_seconds, max(case.outage_seconds, MIN_REFERENCE_SECONDS))}"
     fault_free = run_simulation(buddy, case, "--fault-free", timeout)
     is_light = case.use_percent <= MAX_LIGHT_USE_PERCENT
     reference = fault_free if is_light else run_simulation(buddy, case, "--no-heal", timeout)
