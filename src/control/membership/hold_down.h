@@ -19,10 +19,13 @@ inline Duration compute_hold_down(const proto::ClusterSettings& settings,
   constexpr Duration kFlappingWindow = 10min;
   constexpr Duration kMaxShortLoss = 5s;
   constexpr int kShortLossDivisor = 5;
+  // Any sooner, the leader may not yet have noticed that the server is absent.
+  constexpr Duration kMinShortHoldDown = 1s;
+  const Duration hold_down = 1s * settings.hold_down_seconds();
   const auto loss_count = std::ranges::count_if(
       loss_times, [&](MonotonicTime time) { return time + kFlappingWindow >= start_time; });
   if (loss_count == 1 && start_time < loss_times.back() + kMaxShortLoss)
-    return Duration(1s * settings.hold_down_seconds()) / kShortLossDivisor;
+    return std::min(hold_down, std::max(hold_down / kShortLossDivisor, kMinShortHoldDown));
   return std::min(1s * settings.hold_down_seconds() * (1 << std::max<int64_t>(loss_count - 1, 0)),
                   1s * std::max(settings.hold_down_seconds(), settings.max_hold_down_seconds()));
 }

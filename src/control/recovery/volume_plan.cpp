@@ -114,6 +114,20 @@ class VolumePlanner {
            get_single_copy_ranges(disk).empty();
   }
 
+  // The short hold-down ends before the reports that has_outgrown_disk needs, so a volume with
+  // snapshots waits for the whole one.
+  Availability get_rejoin_availability(DiskId disk) const {
+    const Availability availability = get_disk(disk).availability;
+    if (availability != Availability::kStable || volume_.get_lineage().snapshots().empty())
+      return availability;
+    const DiskStatus& status = context_.get_disk_status(disk);
+    const bool awaits_reports =
+        !status.loss_times.empty() &&
+        context_.get_runtime().get_time() <
+            status.change_time + 1s * context_.get_state().settings.hold_down_seconds();
+    return awaits_reports ? Availability::kHeldDown : availability;
+  }
+
   bool lacks_spare_space(DiskId disk) const {
     return context_.get_disk_status(disk).lacks_spare_space;
   }
@@ -341,7 +355,7 @@ class VolumePlanner {
     for (const Copy& copy : volume_.copies) {
       if (volume_.is_member(copy.disk) || !copy.is_reserved || !can_pair(survivor, copy.disk))
         continue;
-      if (get_disk(copy.disk).availability != Availability::kStable) continue;
+      if (get_rejoin_availability(copy.disk) != Availability::kStable) continue;
       if (has_outgrown_disk(copy.disk) || is_excluded(copy.disk)) continue;
       if (has_base_data(copy) ? !is_replay_enabled : is_waiting) continue;
       if (is_leaving(copy.disk) && (is_buddy_eligible || !has_base_data(copy))) continue;
@@ -358,7 +372,7 @@ class VolumePlanner {
       if (!can_pair(survivor, copy.disk) || !has_base_data(copy)) continue;
       // A slow or full disk that is being drained needs the full copy even if it recovers.
       if (get_disk(copy.disk).is_draining && get_disk(copy.disk).is_readable) continue;
-      const Availability availability = get_disk(copy.disk).availability;
+      const Availability availability = get_rejoin_availability(copy.disk);
       if (availability == Availability::kHeldDown) return copy.disk;
       if (availability == Availability::kAwaited) best = copy.disk;
     }
