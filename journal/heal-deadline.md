@@ -1,5 +1,7 @@
 # A deadline for the heal
 
+The floor and the frame size have changed since: see [calm-heal.md](calm-heal.md).
+
 ## Problem
 
 The re-copy window of [recopy-feedback.md](recopy-feedback.md) could be starved, and it was not calm either.

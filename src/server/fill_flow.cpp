@@ -16,6 +16,10 @@ constexpr Duration kUrgentAllowedDelay = 40ms;
 constexpr Duration kIdleAllowedDelay = 20ms;
 // The window grows with each reply, so it would take seconds to leave the usual floor.
 constexpr uint64_t kIdleMinBytesPerSecond = 256 * kKiB;
+// A server's flows together may always keep this share of one block in flight at the usual write
+// latency. That delays no guest, and ends a small fill although another cause has raised all
+// delays.
+constexpr double kMinBlockShare = 0.05;
 constexpr size_t kMaxOpenFills = 4;
 constexpr Duration kReconnectDelay = 500ms;
 constexpr Duration kMinRateRequestInterval = 500ms;
@@ -96,7 +100,13 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
   // The source's disk and the path to the target's disk each delay other foreground requests.
   const Duration delay = std::max(sent.read_delay, reply_delay);
   BackgroundLimits limits = context_.baseline.get_limits();
-  limits.min_bytes_per_second = lease_.min_bytes_per_second();
+  const Duration usual_delay =
+      std::max<Duration>(context_.baseline.get_median().value_or(delay), 1us);
+  const auto server_floor =
+      static_cast<uint64_t>(kMinBlockShare * kBlockBytes / to_seconds(usual_delay));
+  limits.min_bytes_per_second =
+      std::max(lease_.min_bytes_per_second(),
+               server_floor / std::max<size_t>(context_.leased_flow_count, 1));
   limits.is_competing = lease_.is_rebuild();
   const bool is_idle = reply.is_idle != 0 && context_.statistics.is_idle(runtime_.get_time());
   if (is_idle) {

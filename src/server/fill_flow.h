@@ -24,6 +24,7 @@ struct FlowContext {
   TrafficStatistics& statistics;
   const ForegroundBaseline& baseline;
   bool is_feedback_enabled = true;
+  size_t leased_flow_count = 0;
 };
 
 // Sends this server's fills to one target, in priority order as fast as the lease and the

@@ -63,6 +63,7 @@ bool FillSender::apply_lease(const proto::RateLease& lease) {
     has_rate_fallen |= found == rates.end() || found->second < previous_rate;
   }
   leased_rates_ = std::move(rates);
+  context_.leased_flow_count = leased_rates_.size();
   return has_rate_fallen;
 }
 

@@ -1,6 +1,7 @@
 #include "server/foreground_baseline.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,8 @@ constexpr Duration kMaxBaseDelay = 20ms;
 
 constexpr uint64_t kMinGroupSampleCount = 50;
 constexpr size_t kGroupCount = 240;
+// On real hosts the p99 of a second varies severalfold, so the median one would often be exceeded.
+constexpr double kP99Quantile = 0.8;
 
 // A median does not show every tail. So the limits shrink while more than kMaxLateShare of the
 // writes exceed the usual p99 by its margin.
@@ -34,12 +37,13 @@ double compute_late_share(const LatencyHistogram& latencies, Duration limit) {
          static_cast<double>(std::max<uint64_t>(latencies.get_count(), 1));
 }
 
-// Returns the new median of `history`, which neither a stall nor a burst moves.
-Duration append_to_history(std::deque<Duration>& history, Duration value) {
+// Returns the new `quantile` of `history`, which neither a stall nor a burst moves.
+Duration append_to_history(std::deque<Duration>& history, Duration value, double quantile) {
   if (history.size() == kGroupCount) history.pop_front();
   history.push_back(value);
   std::vector<Duration> values(history.begin(), history.end());
-  const auto element = values.begin() + std::ssize(values) / 2;
+  const auto element =
+      values.begin() + std::lround(quantile * static_cast<double>(values.size() - 1));
   std::ranges::nth_element(values, element);
   return *element;
 }
@@ -52,8 +56,8 @@ void ForegroundBaseline::record_latencies(const LatencyHistogram& latencies, Pha
   if (phase != Phase::kFilling) unfinished_group_.merge(latencies);
   if (unfinished_group_.get_count() >= kMinGroupSampleCount) {
     const LatencyHistogram group = std::exchange(unfinished_group_, {});
-    median_ = append_to_history(medians_, group.get_quantile(0.5));
-    p99_ = append_to_history(p99s_, group.get_quantile(0.99));
+    median_ = append_to_history(medians_, group.get_quantile(0.5), 0.5);
+    p99_ = append_to_history(p99s_, group.get_quantile(0.99), kP99Quantile);
   }
   if (medians_.empty()) return;
   const Duration p99_margin =

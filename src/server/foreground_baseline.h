@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "common/latency_histogram.h"
 #include "replication/background_window.h"
@@ -25,6 +26,10 @@ class ForegroundBaseline {
   // Of about one second of the small writes that the server served as the primary.
   void record_latencies(const LatencyHistogram& latencies, Phase phase);
   const BackgroundLimits& get_limits() const { return limits_; }
+  // The usual write latency. It is empty before the first 50 writes.
+  std::optional<Duration> get_median() const {
+    return medians_.empty() ? std::nullopt : std::optional(median_);
+  }
 
  private:
   LatencyHistogram unfinished_group_;

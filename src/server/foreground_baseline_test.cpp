@@ -24,7 +24,7 @@ TEST_F(ForegroundBaselineTest, AllowsAFixedDelayOrAShareOfTheP99) {
   observe_seconds(10, 1ms);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
   EXPECT_NEAR(get_allowed_ms(), 0.25, 0.02);
-  observe_seconds(40, 40ms);
+  observe_seconds(11, 40ms);
   EXPECT_NEAR(get_allowed_ms(), 4, 0.3);
 }
 

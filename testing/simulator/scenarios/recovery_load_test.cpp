@@ -46,6 +46,31 @@ TEST_F(RecoveryLoadTest, IdleServersWithNoisyDisksCopyFarAboveTheFloor) {
   EXPECT_TRUE(wait_until_synchronized(5s));
 }
 
+TEST_F(RecoveryLoadTest, SmallReplayEndsSoonAlthoughAnotherCauseHasRaisedAllDelays) {
+  ClusterOptions options = make_options(900, /*server_count=*/3);
+  options.settings.set_server_bytes_per_second(100 * kMiB);
+  start_cluster(options);
+  cluster->set_sample_probabilities(0, 0);
+  replace_buddy();
+  for (uint64_t index = 0; index < 2; ++index)
+    ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
+  const auto write_for = [&](Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      submit_write(0);
+      cluster->run_for(10ms);
+    }
+  };
+  write_for(10s);
+  // This makes the primary the source, which has a write latency to compare with.
+  ASSERT_TRUE(set_mode(get_buddy(), proto::MODE_MAINTENANCE));
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_disk_conditions(server, {.minimum_latency = 100us, .maximum_latency = 6ms});
+  get_network().heal_partitions();
+  // 16 KiB/s would take over two minutes.
+  write_for(20s);
+  EXPECT_TRUE(cluster->is_synchronized(volume));
+}
+
 // A shared network gives the rebuild 2% more than the reader, and one run's noise is about as
 // large.
 TEST_F(RecoveryLoadTest, RebuildGetsOneBusyVolumesShareOfTheBottleneck) {
