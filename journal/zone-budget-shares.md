@@ -22,6 +22,13 @@ That version healed three simulated cells in 28 s, where the goal was 27.9 s: th
 rates add up to the budget at every instant, so do the bytes in every window. The allocator relies on that within a cell, and already charges bursts and frozen sources
 as rates. So a cell now reports its reserved rates, and both delays and the class that tracked the window are gone.
 
+A moving share does not give each holder a burst of its own. `FillPacer`'s buckets start empty, and fill only under a lease. So a window carries at most the
+integral of the leased rates, plus what the buckets held at its start: 100 ms of the rates of that one instant, and one block per flow. The cells' allowances at that
+instant cover this, as the one allocator's do when it moves a rate between flows.
+
+`CellBudgetTest.ShareThatKeepsMovingStaysWithinTheBudget` moves the demand among three cells every 2 to 6 s, with clocks that are 4% fast. The busiest window had 82% of the
+budget, including headers. Each transfer leaves the share unused for a second or more, so transfers lower the sum.
+
 ## The model
 
 `models/cell_shares.pml` has two cells and a budget of two units, and lets the root choose any target. It has 2.6 million states, and takes 6 s. Each of nine removed

@@ -7,8 +7,7 @@
 namespace buddy {
 namespace {
 
-constexpr uint64_t kWindowSeconds = 10;
-constexpr Duration kWindow = std::chrono::seconds(kWindowSeconds);
+constexpr uint64_t kWindowSeconds = BudgetChecker::kWindow.count();
 // A lowered budget applies once the rate leases that were granted under the old one have ended.
 constexpr Duration kBudgetChangeDelay = 3s;
 // What a clock that is 4% slow, but never stops, shows for that time.
@@ -147,7 +146,18 @@ Result<> BudgetChecker::add_to_window(Scope scope, const std::string& name, uint
     window.total_bytes -= window.transfers.front().second;
     window.transfers.pop_front();
   }
+  if (scope == kZone && zone_observer_) RETURN_IF_ERROR(zone_observer_(name, size_bytes));
   return check_window(scope, name, window);
+}
+
+uint64_t BudgetChecker::get_zone_budget() const {
+  const Duration start_time = deployment_.get_world().get_time() - kWindow;
+  uint64_t highest_budget = 0;
+  for (size_t index = budget_history_.size(); index-- > 0;) {
+    highest_budget = std::max(highest_budget, budget_history_[index].bytes_per_second[kZone]);
+    if (budget_history_[index].start_time + kBudgetChangeDelay <= start_time) break;
+  }
+  return highest_budget;
 }
 
 // Checks the interval that ends now, and each later one that starts as a change of the budget takes
@@ -160,7 +170,7 @@ Result<> BudgetChecker::check_window(Scope scope, const std::string& name,
     const Budgets& budgets = budget_history_[index];
     highest_budget = std::max(highest_budget, budgets.bytes_per_second[scope]);
     const Duration start_time =
-        std::max(index > 0 ? budgets.start_time + kBudgetChangeDelay : 0s, now - kWindow);
+        std::max<Duration>(index > 0 ? budgets.start_time + kBudgetChangeDelay : 0s, now - kWindow);
     uint64_t size_bytes = window.total_bytes;
     for (const auto& [time, transfer_bytes] : window.transfers) {
       if (time >= start_time) break;

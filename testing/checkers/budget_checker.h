@@ -13,10 +13,18 @@ namespace buddy {
 // interval of 10 s.
 class BudgetChecker {
  public:
+  static constexpr std::chrono::seconds kWindow{10};
+
+  // Receives the direction and name of a zone link, and the bytes that have entered it.
+  using ZoneObserver = std::function<Result<>(const std::string& link, uint64_t size_bytes)>;
+
   explicit BudgetChecker(Deployment& deployment);
 
   // Without headers and acknowledgements.
   uint64_t get_total_bytes() const { return total_bytes_; }
+  void set_zone_observer(ZoneObserver observer) { zone_observer_ = std::move(observer); }
+  // The highest one that has applied in the window that ends now.
+  uint64_t get_zone_budget() const;
 
  private:
   enum Scope { kServer, kRack, kZone, kScopeCount };
@@ -55,6 +63,7 @@ class BudgetChecker {
   std::map<std::string, Window> windows_;
   std::map<uint64_t, Write> last_writes_;  // By connection number.
   uint64_t total_bytes_ = 0;
+  ZoneObserver zone_observer_;
 };
 
 }  // namespace buddy

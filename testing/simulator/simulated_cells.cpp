@@ -17,6 +17,7 @@ SimulatedCells::SimulatedCells(ClusterOptions options, uint32_t cell_count) : wo
   for (uint32_t number = 0; number < cell_count; ++number) {
     options.cell = CellId{number};
     name_checker_.add_cell(cells_.emplace_back(options));
+    budget_checker_.add_cell(cells_.back().get_budget_checker());
   }
   get_root().get_observations().record_result(verify_directory());
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "checkers/name_checker.h"
+#include "checkers/summed_budget_checker.h"
 #include "simulator/simulated_cluster.h"
 
 namespace buddy {
@@ -18,6 +19,7 @@ class SimulatedCells {
   std::deque<SimulatedCluster>& get_cells() { return cells_; }
   SimulatedCluster& get_cell(uint32_t number) { return cells_.at(number); }
   SimulatedCluster& get_root() { return cells_.front(); }
+  double get_highest_zone_budget_use() const { return budget_checker_.get_highest_use(); }
   // The first violation of the lowest cell that has one.
   Result<> get_verdict();
 
@@ -29,6 +31,7 @@ class SimulatedCells {
 
  private:
   SimulatedWorld world_;
+  SummedBudgetChecker budget_checker_{world_};
   std::deque<SimulatedCluster> cells_;
   NameChecker name_checker_;
 };

@@ -29,6 +29,7 @@ class SimulatedCluster : public Deployment {
 
   const Result<>& get_verdict() { return get_observations().verdict; }
   uint64_t get_fill_bytes() const { return budget_checker_.get_total_bytes(); }
+  BudgetChecker& get_budget_checker() { return budget_checker_; }
   Duration get_longest_stall() const { return stall_checker_.get_longest_stall(); }
   // The share of acknowledgements, and of changes to a volume's record, at which the disks are
   // recovered and checked.
