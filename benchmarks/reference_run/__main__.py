@@ -92,7 +92,7 @@ def run_host(arguments: argparse.Namespace) -> bool:
         check_free_space(print_disk_estimate(deployment, plan), free_bytes)
     run_type = ClientHostRun if host in hosts.clients else DaemonHostRun
     with run_type(deployment, host, plan, arguments.output) as run:
-        run.prepare_host()
+        run.prepare_host(arguments.probed_cores)
         sleep_until(arguments.start_at)
         run.run_role()
         run.check_outcome()
@@ -185,6 +185,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--host", required=True, help="this host's name in the deployment")
     add("--start-at", type=int, required=True, help="the Unix time at which the daemons start")
     add("--output", type=Path, required=True, help="a new directory for this host's records")
+    add("--probed-cores", type=int, help="watch only this many for pauses, if hosts share them")
     add("--setup-seconds", type=int, default=40, help="from the start to the load")
     add_plan_arguments(add)
 

@@ -41,7 +41,7 @@ class HostRun(ExitStack):
         self._daemons: dict[Path, subprocess.Popen[bytes]] = {}
         self._thread_errors: list[Exception] = []
 
-    def prepare_host(self) -> None:
+    def prepare_host(self, probed_core_count: int | None) -> None:
         """Fails before the start time if this host cannot do its part."""
         self._output_directory.mkdir(parents=True)
         self._record_directory.mkdir()
@@ -56,7 +56,8 @@ class HostRun(ExitStack):
         # An existing directory is refused, because this one is deleted afterwards.
         self._data_directory.mkdir(parents=True)
         self.callback(shutil.rmtree, self._data_directory)
-        self.enter_context(record_pauses(self._record_directory / "pauses.jsonl"))
+        pauses_path = self._record_directory / "pauses.jsonl"
+        self.enter_context(record_pauses(pauses_path, probed_core_count))
         self._start_sampler(
             self._record_directory / "counters.jsonl",
             lambda: read_host_counters(self._data_directory),

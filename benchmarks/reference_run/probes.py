@@ -68,15 +68,15 @@ def append_pauses(path: Path) -> None:
 
 
 @contextmanager
-def record_pauses(path: Path) -> Iterator[None]:
-    """Runs one process on each core. Call it before any thread has started.
+def record_pauses(path: Path, core_count: int | None) -> Iterator[None]:
+    """Runs one process on each core, or on the first `core_count`. Call it before any thread.
 
     They have real-time priority, so the cluster's own load does not look like a pause.
     """
     path.touch()
     processes = []
     try:
-        for core in os.sched_getaffinity(0):
+        for core in sorted(os.sched_getaffinity(0))[:core_count]:
             process = multiprocessing.get_context("fork").Process(target=append_pauses, args=[path])
             process.start()
             processes.append(process)

@@ -61,7 +61,8 @@ def run_rehearsal(
     output_directory.mkdir(parents=True)
     create_router()
     create_hosts(hosts.list_all())
-    with tempfile.TemporaryDirectory(prefix="buddy-rehearsal-", dir="/var/tmp") as directory:
+    parent_directory = os.getenv("TMPDIR", "/var/tmp")
+    with tempfile.TemporaryDirectory(prefix="buddy-rehearsal-", dir=parent_directory) as directory:
         deployment, data_directory = Path(directory, "deployment"), Path(directory, "data")
         write_deployment(deployment, bundle, hosts, servers_per_host, cell_count, data_directory)
         start_time = round(time.time()) + 3
@@ -72,7 +73,8 @@ def run_rehearsal(
                 *("sh", "-c", f'sleep {delay} && exec "$@"', "sh", *get_launcher(host)),
                 *(*PACKAGE_COMMAND, "run", deployment, "--host", host),
                 *(f"--start-at={start_time}", f"--setup-seconds={SETUP_SECONDS}"),
-                *(f"--output={output_directory / host}", *SMALL_LOAD, *run_arguments),
+                *(f"--output={output_directory / host}", "--probed-cores=1"),
+                *(*SMALL_LOAD, *run_arguments),
             ]
             processes[host] = subprocess.Popen(list(map(str, command)), start_new_session=True)
         signals = [
