@@ -305,5 +305,8 @@ found that. With 3 faults and 3 creations, `models/cell_names.pml` passes with 6
 Two further faults were found by reading. A new cell would have started with its release's newest version, and the root would have adopted it without a finalization.
 And a client could make a restore continue at term 2^30, although an epoch has 24 bits for the term.
 
+With real processes, `volume create` of one volume took 33 ms in a cluster of one cell and 51 ms in the second of two cells. `volume delete` took 36 and 52 ms, and 10,000 volumes
+took 0.54 and 0.65 s. These are medians of 30 commands, or one command, in a single run of a build with `-O1` on 4 cores of a machine with a load of 90.
+
 The containment checker failed in 1 of the first 1,200 schedules. A remote guest with a bare name had lost its path, so its reconnect was a new lookup, which waited
 the whole second for a silent root. A lookup now asks the cells in use after 100 ms. A shorter timeout for all cells would have made every client connect to every cell whenever the root is slow.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
+from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
 from gateways import Gateway
 from harness import GATEWAY_NAME, SECTOR, wait_until
 from nbd_tools import start_qemu, start_qemu_io
@@ -146,3 +146,25 @@ def test_one_cell_is_restored_from_the_backup_of_all(cluster, scratch_directory,
         assert f"cell {later_cell}" in cluster.run_failing(
             "volume", "create", name, "--size", "1M", "--cell", 1 - later_cell)
     cluster.create_volume("new")
+
+
+def test_all_cells_are_restored_after_a_name_has_moved(cluster, scratch_directory):
+    cluster.create_volume("moved", "1M", "--cell", 1)
+    files = cluster.run_json("control", "backup", scratch_directory / "backup")["files"]
+    cluster.run("volume", "delete", "moved")
+    cluster.create_volume("moved", "1M", "--cell", 0)
+    cluster.write_volume("moved", SECTOR)
+    with VerifiedLoad(cluster, ["disk0", "disk1"]):
+        for cell in (0, 1):
+            destroy_control_plane(cluster, cell=cell)
+        for cell in (1, 0):
+            restore_control_plane(cluster, files[cell]["file"], cell=cell)
+        for cell in (1, 0):
+            confirm_restore(cluster, "--cell", cell)
+    wait_until(lambda: has_finding(cluster, "ambiguous_name"), "both cells claim the name")
+    cluster.run("control", "confirm-names", "moved", "--cell", 0)
+    wait_until(lambda: any(volume["name"].startswith("superseded-")
+                           for volume in cluster.run_json("volume", "list")),
+               "cell 1 has renamed its volume")
+    assert cluster.read_volume("moved", len(SECTOR)) == SECTOR
+    assert cluster.create_volume("new", "1M", "--cell", 1)["cell"] == 1

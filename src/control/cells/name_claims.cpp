@@ -85,7 +85,7 @@ Result<> NameClaims::claim_rack(const std::string& rack_name) {
   if (context_.state.is_restore_unconfirmed || has_rack(context_.state, rack_name)) return {};
   const auto [entry, is_new] = rack_claim_ids_.try_emplace(rack_name);
   if (is_new) begin_claim(entry->second = context_.runtime.generate_random(), {rack_name});
-  const Result<> result = check_granted(entry->second, rack_name);
+  Result<> result = check_granted(entry->second, rack_name);
   if (result || is_pending(entry->second)) return result;
   end_claim(entry->second);
   rack_claim_ids_.erase(entry);

@@ -104,7 +104,7 @@ ScheduleResult run_cell_schedule(uint64_t seed, const ScheduleOptions& schedule_
   options.is_verbose = schedule_options.is_verbose;
   SimulatedCells cells(std::move(options), schedule_options.cell_count);
   CellSchedule schedule(cells);
-  const Result<> phases = schedule.run_phases(schedule_options);
+  Result<> phases = schedule.run_phases(schedule_options);
 
   ScheduleResult result{.verdict = cells.get_verdict().and_then([&] { return phases; }),
                         .trace_hash = cells.get_world().get_trace_hash()};
