@@ -1,6 +1,7 @@
 """Measures the longest wait of an NBD request during `cluster restart`; see docs/upgrades.md."""
 
 import itertools
+import json
 import struct
 import subprocess
 import time
@@ -11,12 +12,14 @@ from maintenance import HISTORY_MAGIC_BYTES, HISTORY_TIMES, Period, list_waits_m
 
 VOLUME_COUNT = 30
 IDLE_SECONDS = 10
+GATEWAY_NAME = "gateway-1"
 
 
-def restart_cluster(cluster: Cluster) -> list[Period]:
-    """Returns one period for each step, which lasts until the next one starts."""
+def restart_processes(cluster: Cluster, *names: str) -> list[Period]:
+    """Returns each step's period, which lasts until the next step or until all is healthy."""
     steps = []
-    with subprocess.Popen([cluster.executable, "cluster", "restart", "--dir", cluster.directory],
+    with subprocess.Popen([cluster.executable, "cluster", "restart", "--dir", cluster.directory,
+                           *names],
                           stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
         assert process.stderr is not None
         for line in process.stderr:
@@ -24,6 +27,7 @@ def restart_cluster(cluster: Cluster) -> list[Period]:
                 steps.append((line.split()[1].partition("-")[0], time.time_ns()))
     if process.returncode != 0:
         raise BenchmarkError(f"cluster restart exited with {process.returncode}: {line}")
+    cluster.wait_until_healthy()
     steps.append(("", time.time_ns()))
     return [Period(role, start, end, 0) for (role, start), (_, end) in itertools.pairwise(steps)]
 
@@ -46,7 +50,10 @@ def measure_restart(cluster: Cluster, load_seconds: float) -> None:
         idle_start_nanoseconds = time.time_ns()
         time.sleep(IDLE_SECONDS)
         periods = [Period("none", idle_start_nanoseconds, time.time_ns(), 0)]
-        periods += restart_cluster(cluster)
+        # The gateway's step would otherwise include the return of the last servers.
+        names = [entry["name"] for entry in json.loads(cluster.control("ps", "--json"))]
+        periods += restart_processes(cluster, *set(names) - {GATEWAY_NAME})
+        periods += restart_processes(cluster, GATEWAY_NAME)
         if time.time() > start_time + load_seconds:
             raise BenchmarkError(f"the restart took longer than --seconds {load_seconds}")
         load.result()
@@ -62,8 +69,8 @@ def measure_restart(cluster: Cluster, load_seconds: float) -> None:
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--seconds", type=float, default=60,
-                        help="length of the load, which must cover the restart (default: 60)")
+    parser.add_argument("--seconds", type=float, default=80,
+                        help="length of the load, which must cover the restart (default: 80)")
     options = parser.parse_args()
     with start_cluster(options.buddy, options.directory, "--servers", 9) as cluster:
         measure_restart(cluster, options.seconds)
