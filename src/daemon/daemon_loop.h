@@ -8,8 +8,10 @@
 
 namespace buddy {
 
-// Installs the log, and creates the main thread's event loop.
-Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config);
+// Installs the log, and creates the main thread's event loop. Up to `descriptor_count` open
+// descriptors, which cost 8 bytes each, no further one blocks a loop.
+Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config,
+                                                      size_t descriptor_count = 4096);
 
 // Serves the metrics, reports readiness once `has_started` holds, and runs `loop` until it is
 // stopped. `shut_down` runs on the first termination signal, and must lead to that.

@@ -51,7 +51,8 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
   std::vector<std::string> replacement_address{get_replacement_address(options)};
   auto state_directory = prepare_socket_paths(replacement_address, false);
   RETURN_IF_ERROR(state_directory);
-  auto loop = create_daemon_loop(config);
+  // The second half is for the loops' links to servers.
+  auto loop = create_daemon_loop(config, 2 * options.max_connection_count);
   RETURN_IF_ERROR(loop);
   RETURN_IF_ERROR(convert_session_files(config.options));
   std::optional<Predecessor> predecessor;
