@@ -43,3 +43,16 @@ Only the last one was built. The others were rejected by reasoning, and have no 
   The model sets `was_resumed` if a connection of the generation has broken. The code passes `is_broken` on instead, which equally
   prevents the release.
 - **Listeners are inherited in the event loop,** by address. So the metrics endpoint and the replacement's own socket need no code.
+
+## Where the time goes
+
+All runs had the whole cluster on three cores of a machine with a load average of 70 to 105. At normal priority, the idle period
+alone had waits of 25 to 51 ms, and a rack's stop 38 to 86 ms, so the later runs used `chrt -r 1`. A first set of six gave a rack's stop 22
+to 42 ms on tmpfs and 22 to 63 ms on the disk. I found no timer in the logs of such a stop, and changed nothing there.
+
+| suspect | experiment | result |
+| --- | --- | --- |
+| etcd's restart stalls the data path | Its start at normal and at real-time priority, alternately | 5 to 19 ms, and 16 to 71 ms. It only takes the cores |
+| 500 clients pause at once, and await each other's renewals | Each loop starts one adoption per 5 ms | The longest logged pause fell from 96, 103 and 115 ms to 36, 39 and 19 ms. The longest wait fell only from 100, 108 and 177 ms to 91, 90 and 131 ms. In one run, waits outside a replacement reached 62 ms. The rest is unexplained |
+| The gateway's step of 34 to 61 ms includes the servers' return | A step of its own, after the cluster is healthy | A wrong guess: 39 to 43 ms |
+| The new process's descriptor table doubles | One log showed all its loops silent for 30 ms. A `dup2` that doubles the table of a process with two threads took 24 ms | Daemons now grow it before their first thread. Two alternating runs of five replacements gave 53 and 42 ms before, and 33 and 49 ms after, which is within the noise. The table in docs/upgrades.md precedes this change |
