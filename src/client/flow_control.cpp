@@ -31,6 +31,10 @@ constexpr uint64_t kPartsPerCongestedWindow = 8;
 constexpr uint64_t kMaxContendedBytes = 768 * kKiB;
 constexpr uint64_t kContendedBytesPerMicrosecond = kKiB;
 
+// A smaller part costs a server more than half as much.
+constexpr uint64_t kMinPartBytesOnBusyProcessor = 64 * kKiB;
+constexpr Duration kAdviceLifetime = 1s;
+
 // An attempt without data also takes a share of the windows.
 uint64_t get_charge_bytes(const RequestPart& part) {
   return std::max(part.get_transfer_bytes(), kKiB);
@@ -75,8 +79,10 @@ uint64_t FlowControl::get_part_bytes(const VolumeRequest& request, MonotonicTime
   if (!is_ordinary(request, now)) {
     if (is_draining(now)) return kBlockBytes;
     const uint64_t window_bytes = bulk_window_.get_size_bytes();
-    const uint64_t congested_bytes = std::max(window_bytes / kPartsPerCongestedWindow,
-                                              std::min(window_bytes / 2, kMaxOrdinaryRequestBytes));
+    const uint64_t congested_bytes =
+        std::max({window_bytes / kPartsPerCongestedWindow,
+                  std::min(window_bytes / 2, kMaxOrdinaryRequestBytes),
+                  now < busy_advice_expiry_ ? kMinPartBytesOnBusyProcessor : 0});
     part_bytes = std::min(part_bytes, bulk_window_.is_congested(now)
                                           ? congested_bytes
                                           : get_limit(bulk_window_, bulk_bytes_in_flight_));
@@ -133,6 +139,9 @@ void FlowControl::finish_attempt(RequestPart& part, const ClientReply& reply) {
 void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply,
                                MonotonicTime now) {
   max_part_bytes_ = std::min<uint64_t>(reply.advice.max_part_bytes, kMaxRequestBytes);
+  if (reply.advice.processor >= ProcessorAdvice::kBusy) busy_advice_expiry_ = now + kAdviceLifetime;
+  if (reply.advice.processor >= ProcessorAdvice::kAboveShare)
+    share_advice_expiry_ = now + kAdviceLifetime;
   const Duration latency = now - part.send_time;
   // A read's round trip to the buddy is outside its server_time, and a write's is inside.
   const Duration network_time =
@@ -188,7 +197,8 @@ bool FlowControl::is_small(const VolumeRequest& request) {
 }
 
 bool FlowControl::is_ordinary(const VolumeRequest& request, MonotonicTime now) const {
-  return is_small(request) && ordinary_limiter_.get_delay(now) == Duration::zero();
+  return is_small(request) && (now >= share_advice_expiry_ || !request.has_range()) &&
+         ordinary_limiter_.get_delay(now) == Duration::zero();
 }
 
 }  // namespace buddy

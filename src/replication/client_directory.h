@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "rpc/client_messages.h"
 
 namespace buddy {
@@ -26,8 +28,10 @@ class ClientDirectory {
   // Returns what is known, and asks the client for a frame, so kUnconfirmed never lasts.
   virtual ClientPresence probe_client(ClientId client) = 0;
   // Confirmed once the client has echoed a padded probe at or after `start_time`, which proves both
-  // directions. With `accepts_write`, any frame of at least a block suffices.
-  virtual ClientPath probe_path(ClientId client, MonotonicTime start_time, bool accepts_write) = 0;
+  // directions. With `accepts_write`, any frame of at least a block suffices. The replica of
+  // `waiter` is polled when such a frame arrives.
+  virtual ClientPath probe_path(ClientId client, MonotonicTime start_time, bool accepts_write,
+                                std::optional<VolumeId> waiter) = 0;
   virtual void send_notice(ClientId client, const ReconnectNotice& notice) = 0;
   // Whether the notice that was sent at `send_time` has arrived. If unknown, probes its channel.
   virtual bool confirm_notice(ClientId client, MonotonicTime send_time) = 0;

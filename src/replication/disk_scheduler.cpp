@@ -59,7 +59,7 @@ void DiskScheduler::handle_store_progress() {
   resume_timer_->start(Duration::zero());
 }
 
-DiskAdvice DiskScheduler::get_advice(VolumeId volume, MonotonicTime now) const {
+ServerAdvice DiskScheduler::get_advice(VolumeId volume, MonotonicTime now) const {
   if (!contention_.is_contended(volume, now)) return {};
   return {.is_contended = 1,
           .max_part_bytes = static_cast<uint32_t>(

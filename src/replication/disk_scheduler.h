@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "common/contention_detector.h"
-#include "rpc/disk_advice.h"
+#include "rpc/server_advice.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -44,7 +44,7 @@ class DiskScheduler {
 
   // Call it when the store may accept writes again.
   void handle_store_progress();
-  DiskAdvice get_advice(VolumeId volume, MonotonicTime now) const;
+  ServerAdvice get_advice(VolumeId volume, MonotonicTime now) const;
   // Estimates the share of the disk's capacity that was in use since the previous call.
   double measure_utilization();
 

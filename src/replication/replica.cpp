@@ -46,18 +46,39 @@ Role* Replica::find_role(const PeerLink& link, Epoch epoch) {
                                                                                      : nullptr;
 }
 
-Replica::Replica(ReplicaHost& host, VolumeId volume, AttemptLimiter& attempt_limiter)
+Replica::Replica(ReplicaHost& host, VolumeId volume, ReplicaScheduler& scheduler)
     : host_(host),
       volume_(volume),
       disk_(host.get_store().get_disk_id()),
-      attempt_permit_(attempt_limiter, [this] { schedule_poll(host_.get_runtime().get_time()); }),
-      requester_(host, volume, &attempt_permit_),
+      schedule_(scheduler, volume, [this] { schedule_poll(host_.get_runtime().get_time()); }),
+      requester_(host, volume,
+                 [this](const PairReport& report) {
+                   return schedule_.try_admit(report, has_waiting_client());
+                 }),
       holder_priority_(host, volume) {}
 
 bool Replica::is_disposable() const {
   if (is_member() || has_role() || waiting_prepare_) return false;
   const CopyState* copy = host_.get_store().find_copy(volume_);
   return copy == nullptr || !copy->exists;
+}
+
+bool Replica::is_settled() const {
+  if (waiting_prepare_ || waiting_grant_ || lineage_reporter_ || requester_.has_failures() ||
+      (requester_.is_report_needed() && (!schedule_.is_queued() || has_waiting_client()))) {
+    return false;
+  }
+  if (const auto* primary = find_role<Primary>()) return primary->is_settled();
+  if (has_role()) return find_role<BuddyLog>() != nullptr && last_role_epoch_ == view_.epoch;
+  // Each poll reads a damaged tail again.
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  return !is_restarted_ || copy == nullptr || find_last_damaged_sequence(*copy) == 0;
+}
+
+bool Replica::has_waiting_client() const {
+  const auto* primary = find_role<Primary>();
+  return (primary != nullptr && primary->has_requests()) ||
+         host_.get_runtime().get_time() < std::max(handover_.expiry, refused_request_expiry_);
 }
 
 bool Replica::may_request_handover(const PendingRequest& request) const {
@@ -72,14 +93,17 @@ void Replica::handle_request(PendingRequest request) {
   // Otherwise any gateway's key could move the primary of another host's volume.
   if (is_handover && !may_request_handover(request))
     return host_.send_reply(request, {0, ReplyStatus::kNotPrimary, view_.epoch}, {});
+  schedule_.activate();
   holder_priority_.record_request(request.client);
   if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {
-    const bool starts_stall = !primary->has_requests() && !primary->get_link().is_reachable();
+    const bool starts_stall =
+        !primary->has_requests() && (!primary->get_link().is_reachable() || schedule_.is_queued());
     primary->handle_request(std::move(request));
     if (starts_stall) poll();
     return;
   }
-  attempt_permit_.prioritize();
+  refused_request_expiry_ = request.arrival_time + kHandoverLifetime;
+  if (requester_.is_report_needed()) schedule_poll(request.arrival_time);
   if (is_restarted_ && view_.primary == disk_) record_writer_evidence(request);
   auto* proposal = find_role<Proposal>();
   if (proposal != nullptr && proposal->try_hold_request(request)) return;
@@ -109,6 +133,7 @@ void Replica::record_writer_evidence(const PendingRequest& request) {
 }
 
 void Replica::handle_store_progress() {
+  schedule_.activate();
   if (auto* primary = find_role<Primary>()) primary->handle_store_progress();
   if (auto* buddy = find_role<BuddyLog>()) buddy->handle_store_progress();
   if (lineage_reporter_) lineage_reporter_->handle_store_progress();
@@ -117,6 +142,7 @@ void Replica::handle_store_progress() {
 }
 
 void Replica::poll() {
+  schedule_.activate();
   if (view_.lineage) drop_deleted_snapshots(host_.get_store(), volume_, *view_.lineage);
   if (waiting_prepare_) try_accept_prepare();
   if (host_.get_condition() == proto::CONDITION_FAILED_DISK) return end_role();
@@ -140,16 +166,18 @@ void Replica::poll() {
   const Demand demand = !is_primary()                          ? Demand::kUnknown
                         : find_role<Primary>()->has_requests() ? Demand::kWaiting
                                                                : Demand::kNone;
-  if (const auto retry_time = requester_.send_request_if_due(make_report(), view_.epoch, demand,
-                                                             delay_report(demand))) {
+  const PairReport report = make_report();
+  if (const auto retry_time = requester_.send_request_if_due(report, view_.epoch, demand,
+                                                             delay_report(report, demand))) {
     schedule_poll(*retry_time);
   }
-  if (!requester_.has_attempt()) attempt_permit_.release();
-  if (demand == Demand::kWaiting) attempt_permit_.prioritize();
+  if (!requester_.is_report_needed()) schedule_.cancel_admission();
+  if (!requester_.has_attempt()) schedule_.finish_attempt();
+  if (schedule_.is_queued() && has_waiting_client()) schedule_.prioritize();
 }
 
-void Replica::end_role() {
-  const Leave leave{volume_, get_role_epoch()};
+void Replica::end_role(bool is_planned) {
+  const Leave leave{volume_, get_role_epoch(), is_planned ? 1U : 0U};
   if (auto* primary = find_role<Primary>()) {
     is_tail_unacknowledged_ = primary->is_tail_unacknowledged();
     primary->refuse_all_requests();
@@ -217,9 +245,11 @@ void Replica::handle_view(const proto::VolumeView& message) {
     lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view_);
   const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};
   partner_link_ = partner == DiskId{} ? nullptr : host_.get_link(partner);
+  if (is_new_epoch) schedule_.record_commit();
+  schedule_.set_partner(partner);
   if (is_new_epoch) {
     requester_.reset();
-    directive_expiry_ = {};
+    directive_expiry_ = planned_leave_expiry_ = {};
     handover_ = {};
     is_log_refused_ = false;
   }
@@ -277,7 +307,7 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
     return requester_.record_candidate_failure(grant.link, is_too_slow);
   }
   requester_.finish_attempt();
-  end_role();
+  end_role(/*is_planned=*/report.is_directed && !report.has_fault());
   drop_tail_for_unreserved_candidate(*grant.link);
   waiting_prepare_.reset();
   record_role_epoch(epoch);
@@ -295,6 +325,7 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
     return;
   }
   requester_.handle_refusal(refusal);
+  schedule_.record_refusal(1ms * refusal.retry_after_milliseconds());
   poll();
 }
 
@@ -325,7 +356,7 @@ void Replica::handle_prepare_reply(PeerLink& link, const PrepareReply& reply,
   auto* proposal = find_role<Proposal>(link, reply.epoch);
   if (proposal == nullptr) return;
   if (proposal->get_step() == Proposal::Step::kPreparing)
-    attempt_permit_.record_prepare_latency(proposal->get_age());
+    schedule_.get_permit().record_prepare_latency(proposal->get_age());
   proposal->handle_prepare_reply(reply);
   if (proposal->get_step() == Proposal::Step::kCandidateHasLongerLog &&
       try_repair_tail(host_.get_store(), volume_, payload)) {
@@ -345,6 +376,8 @@ void Replica::handle_message(PeerLink& link, const JoinReply& reply) {
 }
 
 void Replica::handle_message(PeerLink& /*link*/, const Leave& leave) {
+  if (leave.epoch == view_.epoch && leave.is_planned != 0)
+    planned_leave_expiry_ = host_.get_runtime().get_time() + kReportRepeatInterval;
   if (has_role() && get_role_epoch() == leave.epoch) end_role();
   poll();
 }
@@ -428,19 +461,22 @@ PairReport Replica::make_report() const {
           .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};
 }
 
-MonotonicTime Replica::delay_report(Demand demand) {
+MonotonicTime Replica::delay_report(const PairReport& report, Demand demand) {
   // A restarted member may pair only with its partner.
   const bool may_drop_complete_partner = partner_link_ && !partner_link_->is_reachable() &&
                                          view_.is_primary_complete && view_.is_buddy_complete &&
                                          !view_.is_partner_lost && !is_restarted_;
   const auto* primary = find_role<Primary>();
-  if ((primary != nullptr && primary->has_backlog()) ||
-      (partner_link_ && partner_link_->get_health() == Health::kDegraded))
-    holder_priority_.record_slow_pair();
-  return holder_priority_.delay_report(
+  holder_priority_.set_slow_pair(
+      (primary != nullptr && primary->has_backlog()) ||
+      (partner_link_ && partner_link_->get_health() == Health::kDegraded));
+  const MonotonicTime holder_time = holder_priority_.delay_report(
       may_drop_complete_partner ? std::optional(partner_link_->get_detection_time()) : std::nullopt,
       demand == Demand::kWaiting || host_.get_runtime().get_time() < handover_.expiry,
       view_.primary == disk_);
+  // The controller would answer that the other member has a grant.
+  return report.partner_health == Health::kHealthy ? std::max(holder_time, planned_leave_expiry_)
+                                                   : holder_time;
 }
 
 void Replica::advance_proposal(Proposal& proposal) {
@@ -454,7 +490,7 @@ void Replica::advance_proposal(Proposal& proposal) {
     case Proposal::Step::kCandidateFailed:
       log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
                 volume_, last_role_epoch_, proposal.get_link().get_peer());
-      attempt_permit_.record_prepare_failure();
+      schedule_.get_permit().record_prepare_failure();
       requester_.record_candidate_failure(proposal.get_shared_link());
       return end_role();
     case Proposal::Step::kCandidateHasLongerLog:

@@ -10,6 +10,7 @@
 #include "replication/reconfiguration/grant_requester.h"
 #include "replication/reconfiguration/holder_priority.h"
 #include "replication/reconfiguration/proposal.h"
+#include "replication/replica_scheduler.h"
 #include "replication/role/buddy_log.h"
 #include "replication/role/primary.h"
 #include "replication/volume_view.h"
@@ -23,9 +24,10 @@ namespace buddy {
 // - Roles are not durable. After a restart a member has no role and proposes a new configuration.
 // - Decisions are level-triggered: poll() derives the next step from the view, the role and the
 //   link, so a lost or repeated event changes only the timing.
+// - Each event makes the replica active. It is then polled periodically, until it is settled.
 class Replica {
  public:
-  Replica(ReplicaHost& host, VolumeId volume, AttemptLimiter& attempt_limiter);
+  Replica(ReplicaHost& host, VolumeId volume, ReplicaScheduler& scheduler);
 
   const VolumeView& get_view() const { return view_; }
   bool is_member() const { return view_.has_member(disk_); }
@@ -38,11 +40,16 @@ class Replica {
   }
   // Nothing is lost by destroying it: there is no copy.
   bool is_disposable() const;
+  // Directly after poll(): another one would do nothing before a request, a message, a permit, or a
+  // change of the partner's link or of this disk's condition.
+  bool is_settled() const;
+  ReplicaScheduler::Entry& get_schedule() { return schedule_; }
 
   void handle_request(PendingRequest request);
   void handle_store_progress();
   void poll();
-  void end_role();
+  // See Leave for `is_planned`.
+  void end_role(bool is_planned = false);
 
   // From the controller.
   void handle_view(const proto::VolumeView& view);
@@ -112,7 +119,9 @@ class Replica {
   void record_writer_evidence(const PendingRequest& request);
   PairReport make_report() const;
   // See HolderPriority::delay_report.
-  MonotonicTime delay_report(Demand demand);
+  MonotonicTime delay_report(const PairReport& report, Demand demand);
+  // A client waits for this pair, or is about to repeat a refused request.
+  bool has_waiting_client() const;
   void start_proposal(const ReceivedGrant& grant);
   void advance_proposal(Proposal& proposal);
   void refuse_held_requests(Proposal& proposal);
@@ -136,7 +145,7 @@ class Replica {
 
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 
-  AttemptLimiter::Permit attempt_permit_;  // Held from a report to the end of its proposal.
+  ReplicaScheduler::Entry schedule_;
   GrantRequester requester_;
   HolderPriority holder_priority_;
   std::unique_ptr<ReceivedGrant> waiting_grant_;      // For the first echo of the candidate.
@@ -157,6 +166,9 @@ class Replica {
   // This process appended the whole tail in its last role, as the primary, and committed none.
   bool is_tail_unacknowledged_ = false;
   MonotonicTime directive_expiry_{};
+  MonotonicTime refused_request_expiry_{};
+  // Until then, the other member's planned proposal explains the end of the epoch.
+  MonotonicTime planned_leave_expiry_{};
   HandoverRequest handover_;
 };
 

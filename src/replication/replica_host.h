@@ -35,6 +35,7 @@ class ReplicaHost : public ControlSender {
   // Identifies this process among those that have opened the store or a copy of it.
   virtual uint64_t get_incarnation() const = 0;
   virtual DiskScheduler& get_disk_scheduler() = 0;
+  virtual ServerAdvice get_advice(VolumeId volume, MonotonicTime now) const = 0;
   // For the parents of clones.
   virtual SnapshotClient& get_snapshot_client() = 0;
   virtual BlockRepairer& get_repairer() = 0;

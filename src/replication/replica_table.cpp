@@ -9,6 +9,11 @@
 #include "replication/wire_codec.h"
 
 namespace buddy {
+namespace {
+
+constexpr size_t kLineageCheckCount = 64;
+
+}  // namespace
 
 void ReplicaTable::handle_request(PendingRequest request) {
   const auto found = replicas_.find(request.header.volume);
@@ -166,13 +171,36 @@ void ReplicaTable::handle_store_progress() {
 
 std::optional<VolumeId> ReplicaTable::poll_slice(VolumeId first) {
   if (host_.get_runtime().get_time() >= probe_end_time_) probed_links_.clear();
-  auto position = replicas_.lower_bound(first);
-  for (size_t count = 0; position != replicas_.end(); ++count) {
-    if (count == VolumeSweep::kSliceCount) return position->first;
-    position->second.poll();
-    position = position->second.is_disposable() ? replicas_.erase(position) : std::next(position);
+  std::optional<VolumeId> volume = scheduler_.find_next_active(first);
+  for (size_t count = 0; volume && count < VolumeSweep::kSliceCount; ++count) {
+    const auto position = replicas_.find(*volume);
+    Replica& replica = position->second;
+    replica.poll();
+    if (replica.is_disposable()) {
+      replicas_.erase(position);
+    } else if (replica.is_settled()) {
+      replica.get_schedule().deactivate();
+    }
+    volume = scheduler_.find_next_active(VolumeId{to_integer(*volume) + 1});
   }
-  return std::nullopt;
+  return volume;
+}
+
+void ReplicaTable::poll_replica(VolumeId volume) {
+  if (const auto found = replicas_.find(volume); found != replicas_.end()) found->second.poll();
+}
+
+void ReplicaTable::activate_all_replicas() {
+  for (auto& [volume, replica] : replicas_) replica.get_schedule().activate();
+}
+
+void ReplicaTable::activate_next_lineages() {
+  auto position = replicas_.lower_bound(next_lineage_volume_);
+  for (size_t count = 0; position != replicas_.end() && count < kLineageCheckCount; ++count) {
+    Replica& replica = position++->second;
+    if (replica.get_view().lineage) replica.get_schedule().activate();
+  }
+  next_lineage_volume_ = position == replicas_.end() ? VolumeId{} : position->first;
 }
 
 void ReplicaTable::notify_when_durable(VolumeId volume) {
@@ -184,7 +212,9 @@ void ReplicaTable::notify_when_writable(VolumeId volume) {
 }
 
 Replica& ReplicaTable::get_replica(VolumeId volume) {
-  return replicas_.try_emplace(volume, host_, volume, attempt_limiter_).first->second;
+  Replica& replica = replicas_.try_emplace(volume, host_, volume, scheduler_).first->second;
+  replica.get_schedule().activate();
+  return replica;
 }
 
 void ReplicaTable::notify_replica(VolumeId volume) {

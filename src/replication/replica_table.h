@@ -13,7 +13,7 @@ namespace buddy {
 // All replicas of one disk. Routes messages and store notifications to them.
 class ReplicaTable {
  public:
-  explicit ReplicaTable(ReplicaHost& host) : host_(host) {}
+  explicit ReplicaTable(ReplicaHost& host) : host_(host), scheduler_(host) {}
 
   const std::map<VolumeId, Replica>& get_replicas() const { return replicas_; }
 
@@ -31,7 +31,14 @@ class ReplicaTable {
   void handle_store_progress();
   // Something that the replica waits for has happened in the store or on a link.
   void notify_replica(VolumeId volume);
-  // Polls one slice of the replicas. See VolumeSweep::SliceVisitor.
+  void poll_replica(VolumeId volume);
+  ReplicaScheduler& get_scheduler() { return scheduler_; }
+  const ReplicaScheduler& get_scheduler() const { return scheduler_; }
+  void activate_all_replicas();
+  // Call it every kHeartbeatInterval. A merge or a fill changes a copy's snapshots without an
+  // event, so this activates the next few replicas that have a lineage.
+  void activate_next_lineages();
+  // Polls one slice of the active replicas. See VolumeSweep::SliceVisitor.
   std::optional<VolumeId> poll_slice(VolumeId first);
 
   void notify_when_durable(VolumeId volume);
@@ -44,8 +51,9 @@ class ReplicaTable {
   bool deliver_message(PeerLink& link, const Frame& frame);
 
   ReplicaHost& host_;
-  AttemptLimiter attempt_limiter_;
+  ReplicaScheduler scheduler_;
   std::map<VolumeId, Replica> replicas_;
+  VolumeId next_lineage_volume_{};
   std::vector<std::shared_ptr<PeerLink>> probed_links_;
   MonotonicTime probe_end_time_{};
   std::deque<std::pair<StorePosition, VolumeId>> durability_waiters_;

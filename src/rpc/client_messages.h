@@ -7,8 +7,8 @@
 
 #include "common/identifiers.h"
 #include "common/units.h"
-#include "rpc/disk_advice.h"
 #include "rpc/frame_type.h"
+#include "rpc/server_advice.h"
 
 namespace buddy {
 
@@ -182,7 +182,7 @@ struct ClientReply {
   Duration server_time{};  // From the request's arrival until its result.
   // The part of a recent write's server_time that the network to the buddy took.
   Duration buddy_round_trip{};
-  DiskAdvice advice;  // For a write, that of both members.
+  ServerAdvice advice;  // For a write, that of both members.
 };
 
 struct ReservationReport {

@@ -9,9 +9,9 @@
 #include "common/attachment.h"
 #include "common/identifiers.h"
 #include "common/units.h"
-#include "rpc/disk_advice.h"
 #include "rpc/frame_type.h"
 #include "rpc/restore_point.h"
+#include "rpc/server_advice.h"
 
 namespace buddy {
 
@@ -59,6 +59,8 @@ struct Leave {
   static constexpr FrameType kType = FrameType::kLeave;
   VolumeId volume{};
   Epoch epoch{};
+  // 1 if the sender leaves a healthy pair to follow a directive, for which it has a grant.
+  uint64_t is_planned = 0;
 };
 
 // A LogEntry without its data.
@@ -95,7 +97,7 @@ struct AppendReply {
   // The latest Append's send_time, plus the time since it arrived. The primary subtracts it from
   // its clock to get the round trip of the network alone.
   MonotonicTime echo_time{};
-  DiskAdvice advice;
+  ServerAdvice advice;
 };
 
 // Precedes the first Append of each link session and of each size, because the controller's view

@@ -1,6 +1,7 @@
 #include "server/client_sessions.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/log.h"
 #include "health/channel_monitor.h"
@@ -41,9 +42,11 @@ class ClientSessions::Session final : public Connection::Handler {
                                                    : ClientPresence::kAbsent;
   }
 
-  ClientPath probe_path(MonotonicTime start_time, bool accepts_write) {
+  ClientPath probe_path(MonotonicTime start_time, bool accepts_write,
+                        std::optional<VolumeId> waiter = std::nullopt) {
     if ((accepts_write ? large_frame_time_ : padded_ping_time_) >= start_time)
       return ClientPath::kConfirmed;
+    if (waiter) (accepts_write ? large_frame_waiters_ : padded_ping_waiters_).insert(*waiter);
     if (!std::exchange(is_awaiting_large_frame_, true)) {
       has_sent_probe_ = true;
       get_channel().send(PresenceProbe{}, Buffer::allocate_zeroed(ChannelMonitor::kPaddingBytes),
@@ -69,8 +72,11 @@ class ClientSessions::Session final : public Connection::Handler {
     if (frame.payload.size() >= kBlockBytes) {
       large_frame_time_ = get_channel().get_last_receive_time();
       if (frame.type == FrameType::kClientPing && std::exchange(is_awaiting_large_frame_, false) &&
-          has_sent_probe_)
+          has_sent_probe_) {
         padded_ping_time_ = large_frame_time_;
+        notify_waiters(padded_ping_waiters_);
+      }
+      notify_waiters(large_frame_waiters_);
     }
     if (frame.type == FrameType::kClientRequest && frame.decode_header(header)) {
       owner_.on_request_({header, std::move(frame.payload), client_, number_,
@@ -83,6 +89,11 @@ class ClientSessions::Session final : public Connection::Handler {
       return owner_.close_session(number_);
     }
     if (apply_back_pressure()) owner_.resume_timer_->start(kResumeCheckInterval);
+  }
+
+  void notify_waiters(std::set<VolumeId>& waiters) const {
+    if (waiters.empty()) return;
+    for (const VolumeId volume : std::exchange(waiters, {})) owner_.on_path_confirmed_(volume);
   }
 
   void handle_close(Connection& /*connection*/, const Error& /*error*/) override {
@@ -101,15 +112,19 @@ class ClientSessions::Session final : public Connection::Handler {
   bool has_sent_probe_ = false;  // A padded ping before that proves only one direction.
   MonotonicTime padded_ping_time_ = MonotonicTime::min();
   MonotonicTime large_frame_time_ = MonotonicTime::min();
+  std::set<VolumeId> padded_ping_waiters_;
+  std::set<VolumeId> large_frame_waiters_;
   // A client pads the first ping of a channel unasked.
   bool is_awaiting_large_frame_ = true;
 };
 
 ClientSessions::ClientSessions(Runtime& runtime, DiskId disk,
-                               std::function<void(PendingRequest)> on_request)
+                               std::function<void(PendingRequest)> on_request,
+                               std::function<void(VolumeId)> on_path_confirmed)
     : runtime_(runtime),
       disk_(disk),
       on_request_(std::move(on_request)),
+      on_path_confirmed_(std::move(on_path_confirmed)),
       resume_timer_(runtime.create_timer([this] { resume_drained_sessions(); })) {}
 
 ClientSessions::~ClientSessions() = default;
@@ -139,12 +154,12 @@ ClientPresence ClientSessions::probe_client(ClientId client) {
   return presence;
 }
 
-ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time,
-                                      bool accepts_write) {
+ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time, bool accepts_write,
+                                      std::optional<VolumeId> waiter) {
   ClientPath path = ClientPath::kClosed;
   for (const auto& [number, session] : sessions_) {
     if (session->get_client() == client)
-      path = std::min(path, session->probe_path(start_time, accepts_write));
+      path = std::min(path, session->probe_path(start_time, accepts_write, waiter));
   }
   return path;
 }

@@ -29,10 +29,13 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       store_(store),
       on_rejected_(std::move(on_rejected)),
       poll_sweep_(runtime, [this](VolumeId first) { return replicas_.poll_slice(first); }),
-      tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
+      load_meter_(runtime, kHeartbeatInterval, add_jitter(runtime, kHeartbeatInterval),
+                  std::bind_front(&DiskService::run_periodic_work, this)),
       links_(make_link_context(), addresses_),
-      clients_(runtime, store.get_disk_id(),
-               [this](PendingRequest request) { replicas_.handle_request(std::move(request)); }),
+      clients_(
+          runtime, store.get_disk_id(),
+          [this](PendingRequest request) { replicas_.handle_request(std::move(request)); },
+          [this](VolumeId volume) { replicas_.poll_replica(volume); }),
       control_(runtime, options, store, make_control_handlers()),
       repairer_(*this),
       damage_(*this),
@@ -69,7 +72,6 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
     if (control_.is_accepted()) damage_.record_damage(volume, blocks);
   };
   store_.set_handlers({on_progress, on_failed, on_damage_found});
-  tick_timer_->start(add_jitter(runtime, kHeartbeatInterval));
 }
 
 void DiskService::accept_stream(std::unique_ptr<Stream> stream) {
@@ -106,6 +108,15 @@ void DiskService::collect_metrics(MetricList& metrics) const {
              count_replicas(&Replica::is_member));
   add_metric(metrics, "buddy_server_primaries", "Volumes of which this disk is the primary.",
              count_replicas(&Replica::is_primary));
+  add_metric(metrics, "buddy_server_active_replicas",
+             "Copies with a recent event or unfinished work. Only these are polled.",
+             replicas_.get_scheduler().count_active_replicas());
+  add_metric(metrics, "buddy_server_processor_load",
+             "From 0 to 1, including other processes on the event loop's core.",
+             load_meter_.get_load());
+  add_metric(metrics, "buddy_server_is_limiting_volumes",
+             "1 while the event loop is saturated, and its busiest volumes wait in their clients.",
+             processor_shares_.is_saturated() ? 1 : 0);
   add_metric(metrics, "buddy_server_links", "Links to other servers.", links_.get_link_count());
   add_metric(metrics, "buddy_server_unreachable_links", "Links whose peer is silent.",
              links_.list_unreachable_peers().size());
@@ -135,6 +146,8 @@ void DiskService::reject_store(StoreDisposal disposal, const std::string& reason
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
   reply.request_id = request.header.request_id;
   statistics_.record_reply(request, reply.status, runtime_.get_time());
+  if (request.header.operation == Operation::kRead)
+    processor_shares_.record_request(request.header.volume, payload.size());
   clients_.send_reply(request.session, reply, std::move(payload));
 }
 
@@ -170,7 +183,11 @@ LinkContext DiskService::make_link_context() {
                 if (revocations_.get_records().ByteSizeLong() != 0)
                   channel.send_message(FrameType::kRevocations, revocations_.get_records());
               },
-          .on_change = [this] { schedule_poll(); },
+          .on_change =
+              [this](DiskId peer) {
+                replicas_.get_scheduler().handle_link_change(peer);
+                schedule_poll();
+              },
           .on_echo = [this](VolumeId volume) { replicas_.notify_replica(volume); }};
 }
 
@@ -178,6 +195,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   const auto on_session_started = [this] {
     fill_sender_.cancel_all_orders();
     is_recopy_paused_ = true;  // Until this session's settings arrive.
+    replicas_.get_scheduler().set_registered(false);
     schedule_poll();
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
@@ -243,6 +261,11 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   for (const uint64_t disk : message.overdue_disks()) links_.probe_peer(DiskId{disk});
   for (const uint64_t disk : message.silent_zone_disks()) links_.suspect_peer(DiskId{disk});
   replicas_.handle_controller_message(message);
+  if (message.has_register_reply()) {
+    replicas_.get_scheduler().set_registered(true);
+    replicas_.activate_all_replicas();
+    schedule_poll();
+  }
   for (const auto& view : message.views()) spare_space_.record_change(VolumeId{view.volume()});
   for (const auto& cancellation : message.fill_cancellations()) {
     fill_sender_.cancel_order(Epoch{cancellation.number()});
@@ -263,13 +286,15 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   }
 }
 
-void DiskService::run_periodic_work() {
-  tick_timer_->start(kHeartbeatInterval);
+void DiskService::run_periodic_work(const LoadMeter::Sample& load) {
+  processor_shares_.update_shares(load, load_meter_.get_level());
+  replicas_.get_scheduler().set_saturated(load_meter_.get_level() == LoadLevel::kSaturated);
   update_condition();
   spare_space_.update();
   update_fill_port();
   revocations_.update(runtime_.get_time(), control_.get_session() != 0);
   links_.update_connections();
+  replicas_.activate_next_lineages();
   poll_sweep_.start_paced_sweep();
   control_.send_heartbeat();
   clients_.expire_sessions();
@@ -313,6 +338,7 @@ void DiskService::report_statistics() {
   const Duration interval = 1us * std::max<uint64_t>(report.interval_microseconds(), 1);
   report.set_event_loop_utilization(static_cast<float>(std::clamp(
       to_seconds(reported_busy_time_ - previous_busy_time) / to_seconds(interval), 0.0, 1.0)));
+  report.set_processor_load(static_cast<float>(load_meter_.get_load()));
   report.set_disk_utilization(static_cast<float>(disk_scheduler_.measure_utilization()));
   for (const DiskId peer : links_.list_linked_peers()) report.add_linked_peers(to_integer(peer));
 }
@@ -334,6 +360,7 @@ void DiskService::update_condition() {
             proto::ServerCondition_Name(condition));
   control_.send_heartbeat();
   links_.set_condition(condition);
+  replicas_.activate_all_replicas();
   schedule_poll();
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/snapshot_client.h"
+#include "health/load_meter.h"
 #include "replication/disk_scheduler.h"
 #include "replication/repair/damage_tracker.h"
 #include "replication/repair/scrubber.h"
@@ -18,6 +19,7 @@
 #include "server/fill_sender.h"
 #include "server/gateway_reporter.h"
 #include "server/link_table.h"
+#include "server/processor_shares.h"
 #include "server/revocation_tracker.h"
 #include "server/spare_space_monitor.h"
 
@@ -48,6 +50,11 @@ class DiskService final : private ReplicaHost {
   Runtime& get_runtime() override { return runtime_; }
   Store& get_store() override { return store_; }
   DiskScheduler& get_disk_scheduler() override { return disk_scheduler_; }
+  ServerAdvice get_advice(VolumeId volume, MonotonicTime now) const override {
+    ServerAdvice advice = disk_scheduler_.get_advice(volume, now);
+    advice.processor = processor_shares_.get_advice(volume);
+    return advice;
+  }
   SnapshotClient& get_snapshot_client() override { return *snapshot_client_; }
   BlockRepairer& get_repairer() override { return repairer_; }
   DamageTracker& get_damage_tracker() override { return damage_; }
@@ -55,6 +62,7 @@ class DiskService final : private ReplicaHost {
   proto::ServerCondition get_condition() const override { return condition_; }
   SpaceShortage get_space_shortage() const override { return spare_space_.get_shortage(); }
   void record_stored_write(VolumeId volume, uint64_t size_bytes) override {
+    processor_shares_.record_request(volume, size_bytes);
     spare_space_.record_change(volume);
     spare_space_.record_write(volume, size_bytes);
   }
@@ -78,7 +86,7 @@ class DiskService final : private ReplicaHost {
   void route_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   void handle_controller_message(const proto::ControllerMessage& message);
   void schedule_poll() { poll_sweep_.request_sweep(); }
-  void run_periodic_work();
+  void run_periodic_work(const LoadMeter::Sample& load);
   void update_fill_port();
   void report_statistics();
   void update_condition();
@@ -98,7 +106,8 @@ class DiskService final : private ReplicaHost {
   TrafficStatistics statistics_{runtime_.get_time()};
   ForegroundBaseline baseline_;
   VolumeSweep poll_sweep_;
-  std::unique_ptr<Timer> tick_timer_;
+  LoadMeter load_meter_;
+  ProcessorShares processor_shares_;
   KeyAdmission admission_;
   RevocationTracker revocations_{make_revocation_handlers()};
   LinkTable links_;

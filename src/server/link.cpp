@@ -180,7 +180,7 @@ void Link::handle_health_change() {
   if (is_reachable()) replacement_.reset();
   if (!is_reachable()) log_event(LogLevel::kWarning, "peer_unreachable", "peer={:016x}", peer_);
   if (monitor_.get_health() != Health::kHealthy) context_.on_impaired();
-  context_.on_change();
+  context_.on_change(peer_);
 }
 
 void Link::handle_ready(Connection& connection) {
@@ -237,7 +237,7 @@ void Link::start_session(const PeerHello& hello) {
   connect_delay_ = kHeartbeatInterval;
   send_with_ping({}, is_bug_seeded("first_ping_is_not_padded") ? 0 : ChannelMonitor::kPaddingBytes);
   if (context_.on_session_started) context_.on_session_started(connection_->get_channel());
-  context_.on_change();
+  context_.on_change(peer_);
 }
 
 void Link::close_connection() {
@@ -253,7 +253,7 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   peer_space_shortage_ = SpaceShortage{heartbeat.space_shortage};
   unreserved_window_.set_limit(heartbeat.unreserved_window_size * kMaxRequestBytes);
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
-  if (std::exchange(peer_condition_, condition) != condition) context_.on_change();
+  if (std::exchange(peer_condition_, condition) != condition) context_.on_change(peer_);
   if (heartbeat.ping_number != 0) {
     const PeerHeartbeat echo{.echoed_number = heartbeat.ping_number,
                              .echoed_time = heartbeat.ping_time};

@@ -28,8 +28,8 @@ struct LinkContext {
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
   // Optional. Sends what a new session begins with.
   std::function<void(Channel&)> on_session_started;
-  // A session began, or the health changed. It must not call back into the link.
-  std::function<void()> on_change;
+  // A session with that peer began, or the health changed. It must not call back into the link.
+  std::function<void(DiskId)> on_change;
   // A link became degraded or unreachable. LinkTable sets it.
   std::function<void()> on_impaired;
   // See PeerLink::request_echo.

@@ -107,8 +107,10 @@ class Geometry {
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
     const double fill = static_cast<double>(live_blocks) / capacity_blocks_;
     const auto share_blocks = static_cast<uint64_t>(live_blocks * std::max(0.3, 0.9 * fill));
+    // A pass writes a manifest and discards one, so it cannot gain less without causing the next.
     return get_floor_blocks() + burst_blocks_ +
-           subtract_saturating(share_blocks, get_checkpoint_reserve_blocks());
+           std::max(subtract_saturating(share_blocks, get_checkpoint_reserve_blocks()),
+                    2 * manifest_blocks_);
   }
   // Cleaning to that limit would cut the highest write rate to a third. So what is written above
   // kSustainedBlocksPerSecond may add to the garbage, until reads and writes leave some of that

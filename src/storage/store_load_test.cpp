@@ -54,6 +54,22 @@ class StoreLoadTest : public StoreTestBase {
   uint64_t volume_blocks_ = 0;
 };
 
+// A checkpoint visits every copy, and its manifest becomes garbage at the next one.
+TEST_F(StoreLoadTest, ManyEmptyCopiesCauseNoChainOfCheckpoints) {
+  constexpr uint64_t kCopyCount = 3000;
+  format_store(64 * kGiB);
+  for (uint64_t round = 1; round <= 4; ++round) {
+    for (uint64_t volume = 1; volume <= kCopyCount; ++volume) {
+      store->record_promise(VolumeId{volume}, Epoch{round}, {});
+      store->set_copy_record(VolumeId{volume}, std::string(150, static_cast<char>(round)));
+      if (volume % 4 == 0) write_blocks(VolumeId{volume}, 0, 1);
+      world.run_for(1ms);
+    }
+  }
+  // The 3,000 writes and the small mutations fill the log a few times.
+  EXPECT_LE(get_metric("checkpoints_total"), 12U);
+}
+
 TEST_F(StoreLoadTest, FullStoreNeitherStallsNorAmplifiesWrites) {
   options.cache_bytes = 512 * kKiB;
   fill_store(512 * kMiB, 1);

@@ -141,21 +141,9 @@ bool must_preempt_impaired_proposer(const Situation& situation) {
          !is_bug_seeded("impaired_proposer_keeps_its_grant");
 }
 
-bool must_await_other_member(const Situation& situation, const Option& option, bool is_serving) {
-  const Member& sender = situation.sender;
-  const Member& other = situation.other;
+// A silence or a client's complaint that no heartbeat confirms must last for a while.
+Duration get_remaining_witness_time(const Situation& situation) {
   const PairReport& report = get_sender_report(situation).pair;
-  if (situation.other_attempt && !is_bug_seeded("grant_does_not_exclude_other_member")) {
-    const Quality attempt =
-        rate_pair({other.health, other.is_complete},
-                  {situation.other_attempt->candidate_health, other.is_complete});
-    const bool is_healthier = option.quality.health == attempt.health
-                                  ? must_preempt_impaired_proposer(situation)
-                                  : option.quality.health < attempt.health;
-    const bool is_better =
-        sender.is_complete && is_healthier && !is_bug_seeded("slow_proposer_keeps_its_grant");
-    if (attempt.service != Service::kNone) return !is_better;
-  }
   const bool has_one_witness =
       report.partner_health == Health::kUnreachable || report.client_health != Health::kHealthy;
   // A backlog on a client's path has used up the detection time, although each change of that
@@ -171,8 +159,26 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
       (situation.is_cluster_overloaded && report.partner_health == Health::kUnreachable);
   const Duration silence_timeout =
       may_be_congestion ? remaining_time : std::min(remaining_time, kReportWindow);
-  if (has_one_witness && report.age < silence_timeout && !is_bug_seeded("one_witness_suffices"))
-    return true;
+  if (!has_one_witness || is_bug_seeded("one_witness_suffices")) return 0s;
+  return std::max(silence_timeout - report.age, Duration::zero());
+}
+
+bool must_await_other_member(const Situation& situation, const Option& option, bool is_serving) {
+  const Member& sender = situation.sender;
+  const Member& other = situation.other;
+  const PairReport& report = get_sender_report(situation).pair;
+  if (situation.other_attempt && !is_bug_seeded("grant_does_not_exclude_other_member")) {
+    const Quality attempt =
+        rate_pair({other.health, other.is_complete},
+                  {situation.other_attempt->candidate_health, other.is_complete});
+    const bool is_healthier = option.quality.health == attempt.health
+                                  ? must_preempt_impaired_proposer(situation)
+                                  : option.quality.health < attempt.health;
+    const bool is_better =
+        sender.is_complete && is_healthier && !is_bug_seeded("slow_proposer_keeps_its_grant");
+    if (attempt.service != Service::kNone) return !is_better;
+  }
+  if (get_remaining_witness_time(situation) > 0s) return true;
 
   // An incomplete member serves nothing, so it leaves a complete one the time for a whole attempt.
   if (!other.report && report.age >= (sender.is_complete ? kReportWindow : kAttemptTimeout))
@@ -281,6 +287,14 @@ Decision choose_configuration(Situation situation) {
   if (can_other_propose && must_await_other_member(situation, *option, is_serving))
     return Decision::kWait;
   return option->replaces_partner ? Decision::kReplacePartner : Decision::kRenewPair;
+}
+
+Duration compute_witness_delay(Situation situation) {
+  discard_outdated_facts(situation);
+  ignore_explained_complaint(situation);
+  return situation.other.is_heard && !situation.other_attempt
+             ? get_remaining_witness_time(situation)
+             : 0s;
 }
 
 Cause find_cause(const Situation& situation) {

@@ -114,6 +114,10 @@ Cause find_cause(const Situation& situation);
 // Ranks the pairs that either member can form, and changes the pair only for a strictly better one.
 Decision choose_configuration(Situation situation);
 
+// The time for which the sender's evidence stays too recent, if that is why the decision is kWait.
+// Otherwise 0.
+Duration compute_witness_delay(Situation situation);
+
 // If true, choose_configuration ignores the other member's report, its attempt and had_last_grant.
 bool is_other_absent(const Situation& situation);
 

@@ -223,9 +223,15 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   if (directed != nullptr) situation.directive = {finder.rate_disk(*directed), directed != &other};
   const Decision decision = choose_configuration(situation);
   if (decision == Decision::kWait) {
+    // The report must not expire meanwhile, because the other member's answer depends on it.
+    const Duration witness_delay = std::min(compute_witness_delay(situation), kReportWindow);
+    const Duration delay = witness_delay > 0s ? witness_delay : wait_delay;
+    // An overdue heartbeat would be the second witness, unless one has outlived the fault.
     const Duration heartbeat_delay = context_.monitor.get_remaining_heartbeat_time(other);
-    return tl::unexpected(heartbeat_delay > 0s ? std::min(wait_delay, heartbeat_delay)
-                                               : wait_delay);
+    const bool may_be_overdue =
+        heartbeat_delay > 0s && context_.monitor.get_entry(other).receive_time + report.pair.age <=
+                                    context_.runtime.get_time();
+    return tl::unexpected(may_be_overdue ? std::min(delay, heartbeat_delay) : delay);
   }
 
   const bool is_serving = is_pair_serving(situation);

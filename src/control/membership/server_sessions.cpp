@@ -2,6 +2,7 @@
 
 #include "control/lineage/lineage_queries.h"
 #include "control/state/view_codec.h"
+#include "health/stall_bound.h"
 
 namespace buddy {
 namespace {
@@ -33,6 +34,9 @@ void ServerSessions::open_session(const Disk& disk, ConnectionId connection, boo
     send_membership_views(disk);
     return;
   }
+  const DiskStatus& status = context_.monitor.get_status(disk);
+  if (!status.loss_times.empty() && context_.runtime.get_time() < status.change_time + kStallBound)
+    send_missed_views(disk);
   get_outbox(disk).set_is_mass_failover(disks_by_connection_.size() > kMassRegistrationCount);
   context_.work.push_task(WorkClass::kBackground, [this, &disk, connection] {
     return get_connection(disk) == connection ? send_membership_views(disk) : 0;
@@ -173,6 +177,18 @@ void ServerSessions::flush_outbox(Session& session) {
   if (context_.work.is_mass_failover()) session.outbox->set_is_mass_failover(true);
   context_.connections.send_message(session.connection, FrameType::kControllerMessage,
                                     *std::exchange(session.outbox, nullptr));
+}
+
+// The disk would otherwise ask for a partner for each volume that has replaced it.
+void ServerSessions::send_missed_views(const Disk& disk) {
+  for (const VolumeId id : disk.volumes) {
+    const Volume& volume = *context_.state.volumes.find(id);
+    // CopyVerifier needs the stored view of an unverified copy, and of one from before a restore.
+    if (!volume.is_member(disk.id) && !disk.is_unverified(volume) &&
+        volume.epoch != volume.confirmed_epoch) {
+      send_view(disk, id, &volume);
+    }
+  }
 }
 
 size_t ServerSessions::send_membership_views(const Disk& disk) {

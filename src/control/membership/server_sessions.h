@@ -15,7 +15,7 @@ class ServerSessions {
   explicit ServerSessions(LeaderContext& context);
 
   // Replaces the disk's session, and sends it the views of its memberships: at once if `is_urgent`,
-  // otherwise in the background.
+  // otherwise in the background. A disk that returns gets those of its other copies at once.
   void open_session(const Disk& disk, ConnectionId connection, bool is_urgent);
   void close_session(const Disk& disk);
   bool has_session(const Disk& disk) const { return get_connection(disk) != ConnectionId{}; }
@@ -52,6 +52,7 @@ class ServerSessions {
   };
 
   void flush_outbox(Session& session);
+  void send_missed_views(const Disk& disk);
   // Both return the number of volumes.
   size_t send_membership_views(const Disk& disk);
   size_t send_deferred_views(const Disk& disk);

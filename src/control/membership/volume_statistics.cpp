@@ -12,7 +12,7 @@ namespace {
 constexpr double kWindowLifetimeFactor = 2;
 constexpr double kSecondsPerMicrosecond = 1e-6;
 // Servers report every second.
-constexpr Duration kIdleReportLifetime = 2s;
+constexpr Duration kLoadReportLifetime = 2s;
 // A stalled member sends no report during an attempt, and never reports the end of a stall.
 constexpr Duration kStallReportLifetime = kMaxFailoverTime + kHeartbeatInterval;
 
@@ -37,8 +37,16 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
                                    MonotonicTime now) {
   const proto::Statistics& statistics = message.statistics();
   if (message.has_statistics()) {
-    idle_expiries_.resize(state_.disks.size(), MonotonicTime::min());
-    idle_expiries_[sender.index] = statistics.is_idle() ? now + kIdleReportLifetime : now;
+    // A disk schedules its queue, and fills use its spare time on purpose.
+    const LoadLevel level =
+        std::max(classify_load(statistics.processor_load()),
+                 std::min(classify_load(statistics.disk_utilization()), LoadLevel::kBusy));
+    const bool is_idle = statistics.is_idle() && level != LoadLevel::kSaturated;
+    loads_.resize(state_.disks.size());
+    loads_[sender.index] = {is_idle ? LoadLevel::kIdle : level, now + kLoadReportLifetime};
+    if (now >= last_stall_expiry_) silent_links_.clear();
+    for (const uint64_t peer : statistics.linked_peers())
+      silent_links_.erase({sender.id, DiskId{peer}});
   }
   if (statistics.volume_window_microseconds() == 0) return;
   windows_.resize(state_.disks.size());
@@ -78,6 +86,8 @@ void VolumeStatistics::record_stalls(const Disk& sender, const proto::ServerMess
     extend_stall(
         *volume,
         report.is_stalled() ? &StallReports::pair_expiry : &StallReports::client_path_expiry, now);
+    if (report.partner_health == Health::kUnreachable && report.detection_time > 0s)
+      silent_links_[{sender.id, volume->get_other_member(sender.id)}] = last_stall_expiry_;
   }
 }
 
@@ -97,6 +107,11 @@ void VolumeStatistics::extend_stall(const Volume& volume, MonotonicTime StallRep
 
 Stall VolumeStatistics::get_stall(const Volume& volume, MonotonicTime now) const {
   if (now >= last_stall_expiry_) return Stall::kNone;
+  for (const auto& link :
+       {std::pair(volume.primary, volume.buddy), {volume.buddy, volume.primary}}) {
+    const auto report = silent_links_.find(link);
+    if (report != silent_links_.end() && now < report->second) return Stall::kPair;
+  }
   const auto entry = stalls_.find(volume.id);
   if (entry == stalls_.end() || entry->second.epoch != volume.epoch) return Stall::kNone;
   if (now < entry->second.pair_expiry) return Stall::kPair;
@@ -169,12 +184,16 @@ double VolumeStatistics::get_busiest_volume_rate(const Disk& disk, MonotonicTime
   return seconds == 0 ? 0 : divide(windows_[disk.index].max_volume_bytes, seconds);
 }
 
-bool VolumeStatistics::are_disks_idle(VolumeId id, MonotonicTime now) const {
+LoadLevel VolumeStatistics::get_load_level(VolumeId id, MonotonicTime now) const {
+  LoadLevel level = LoadLevel::kIdle;
   const Volume* volume = state_.volumes.find(id);
-  return volume != nullptr && std::ranges::all_of(volume->copies, [&](const Copy& copy) {
-           const uint32_t index = state_.disks.find(copy.disk)->index;
-           return index < idle_expiries_.size() && now < idle_expiries_[index];
-         });
+  if (volume == nullptr) return level;
+  for (const Copy& copy : volume->copies) {
+    const uint32_t index = state_.disks.find(copy.disk)->index;
+    const LoadReport report = index < loads_.size() ? loads_[index] : LoadReport();
+    level = std::max({level, report.level, now < report.expiry ? level : LoadLevel::kBusy});
+  }
+  return level;
 }
 
 std::vector<const Volume*> VolumeStatistics::find_top_volumes(proto::TrafficOrder order,

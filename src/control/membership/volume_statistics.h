@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "common/units.h"
 #include "control/state/cluster_state.h"
+#include "health/load_meter.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {
@@ -40,13 +42,19 @@ class VolumeStatistics {
   // These have the contracts of RecoveryContext.
   double get_request_rate(VolumeId volume, MonotonicTime now) const;
   double get_busiest_volume_rate(const Disk& disk, MonotonicTime now) const;
-  bool are_disks_idle(VolumeId id, MonotonicTime now) const;
+  // Without the leader's own.
+  LoadLevel get_load_level(VolumeId id, MonotonicTime now) const;
 
  private:
   struct Window {
     MonotonicTime end_time;
     double seconds = 0;  // 0 before the disk's first report.
     uint64_t max_volume_bytes = 0;
+  };
+
+  struct LoadReport {
+    LoadLevel level = LoadLevel::kBusy;
+    MonotonicTime expiry = MonotonicTime::min();
   };
 
   struct Entry {
@@ -80,9 +88,11 @@ class VolumeStatistics {
   const ClusterState& state_;
   // Both by Disk::index.
   std::vector<Window> windows_;
-  std::vector<MonotonicTime> idle_expiries_;
+  std::vector<LoadReport> loads_;
   boost::unordered_flat_map<VolumeId, Entry> entries_;
   boost::unordered_flat_map<VolumeId, StallReports> stalls_;
+  // The expiries of the reports of silent links, by sender and peer. One volume reports for all.
+  std::map<std::pair<DiskId, DiskId>, MonotonicTime> silent_links_;
   // No entry of stalls_ is current from this time on, which spares a scan their lookups.
   MonotonicTime last_stall_expiry_ = MonotonicTime::min();
 };

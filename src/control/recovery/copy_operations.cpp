@@ -128,8 +128,11 @@ double CopyOperations::get_busiest_volume_rate(DiskId disk) const {
   return statistics_.get_busiest_volume_rate(context_.get_disk(disk), context_.runtime.get_time());
 }
 
-bool CopyOperations::are_disks_idle(VolumeId volume) const {
-  return statistics_.are_disks_idle(volume, context_.runtime.get_time());
+LoadLevel CopyOperations::get_load_level(VolumeId volume) const {
+  // A lightly loaded leader delays no request.
+  const LoadLevel leader_level = load_meter_.get_level();
+  return std::max(statistics_.get_load_level(volume, context_.runtime.get_time()),
+                  leader_level == LoadLevel::kLight ? LoadLevel::kIdle : leader_level);
 }
 
 uint64_t CopyOperations::get_reservable_bytes(DiskId disk, const Volume* volume) const {

@@ -41,7 +41,7 @@ class CopyOperations final : public RecoveryContext {
   std::string_view get_preferred_zone(const Volume& volume) const override;
   double get_request_rate(VolumeId volume) const override;
   double get_busiest_volume_rate(DiskId disk) const override;
-  bool are_disks_idle(VolumeId volume) const override;
+  LoadLevel get_load_level(VolumeId volume) const override;
   uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const override;
   const std::vector<DiskId>& get_partners(DiskId disk) const override;
   DiskId choose_copy_target_except(const Volume& volume, DiskId remaining_member,
@@ -117,6 +117,7 @@ class CopyOperations final : public RecoveryContext {
   std::set<CopyKey> unrecorded_copies_;
   std::unique_ptr<Timer> event_timer_;
   std::unique_ptr<Timer> recheck_timer_;
+  LoadMeter load_meter_{context_.runtime, kHeartbeatInterval, kHeartbeatInterval};
   // Last, because it calls this object from its constructor.
   std::unique_ptr<RecoveryPlanner> planner_ = create_recovery_planner(*this);
 };

@@ -105,7 +105,7 @@ class PlanExecutor {
   Rebalancer& rebalancer_;
   std::map<VolumeId, VolumeTask> tasks_;
   std::set<std::pair<MonotonicTime, VolumeId>> retries_;
-  ReturnQueue rejoins_{std::bind_front(&RecoveryContext::are_disks_idle, &context_)};
+  ReturnQueue rejoins_{std::bind_front(&RecoveryContext::get_load_level, &context_)};
   std::set<VolumeId> failing_volumes_;
   // When each unanswered directive was sent, for the last moments only.
   std::map<VolumeId, MonotonicTime> recent_directives_;

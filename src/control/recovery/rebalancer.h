@@ -81,7 +81,7 @@ class Rebalancer {
   std::map<VolumeId, ActiveMove> moves_;
   std::map<VolumeId, MonotonicTime> postponement_end_times_;
   std::map<DiskId, PendingChange> pending_changes_;
-  ReturnQueue swaps_{std::bind_front(&RecoveryContext::are_disks_idle, &context_)};
+  ReturnQueue swaps_{std::bind_front(&RecoveryContext::get_load_level, &context_)};
   MonotonicTime next_update_time_;
   std::set<VolumeId> volumes_without_space_;
   DiskId cleared_disk_{};  // Receives no move.

@@ -21,6 +21,7 @@
 #include "control/membership/intact_copies.h"
 #include "control/recovery/zone_use.h"
 #include "control/state/cluster_state.h"
+#include "health/load_meter.h"
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
 #include "runtime/runtime.h"
@@ -75,8 +76,8 @@ class RecoveryContext {
   // per second of any volume whose primary is `disk`.
   virtual double get_request_rate(VolumeId volume) const = 0;
   virtual double get_busiest_volume_rate(DiskId disk) const = 0;
-  // Every disk with a copy of `volume` has just reported that it serves no requests of any volume.
-  virtual bool are_disks_idle(VolumeId volume) const = 0;
+  // The highest one of the leader, and of the disks and event loops with a copy of `volume`.
+  virtual LoadLevel get_load_level(VolumeId volume) const = 0;
 
   // See Placement::get_reservable_bytes. `volume` may be null.
   virtual uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const = 0;

@@ -17,7 +17,9 @@ void ReturnQueue::push(DiskId disk, VolumeId volume, uint64_t urgency) {
   Backlog& backlog = entry->second;
   backlog.order.erase({std::exchange(backlog.urgencies[volume], urgency), volume});
   backlog.order.emplace(urgency, volume);
-  backlog.interval = std::min(backlog.interval, kMaxDuration / std::ssize(backlog.order));
+  if (backlog.order.size() <= backlog.peak_count) return;
+  ++backlog.peak_count;
+  ++total_peak_count_;
 }
 
 std::optional<VolumeId> ReturnQueue::pop(MonotonicTime now) {
@@ -25,6 +27,7 @@ std::optional<VolumeId> ReturnQueue::pop(MonotonicTime now) {
     const auto [turn_time, disk] = turns_.extract(turns_.begin()).value();
     Backlog& backlog = backlogs_.at(disk);
     if (backlog.order.empty()) {
+      total_peak_count_ -= backlog.peak_count;
       backlogs_.erase(disk);
       continue;
     }
@@ -38,8 +41,10 @@ std::optional<VolumeId> ReturnQueue::pop(MonotonicTime now) {
 }
 
 Duration ReturnQueue::get_interval(const Backlog& backlog) const {
-  return are_disks_idle_(backlog.order.begin()->second) ? std::min(backlog.interval, kIdleInterval)
-                                                        : backlog.interval;
+  LoadLevel level = get_load_level_(backlog.order.begin()->second);
+  if (level == LoadLevel::kLight && total_peak_count_ > kMaxLightCount) level = LoadLevel::kBusy;
+  const Pace& pace = kPaces[to_integer(level)];
+  return std::min(pace.max_interval, pace.max_duration / static_cast<int64_t>(backlog.peak_count));
 }
 
 Duration ReturnQueue::estimate_remaining_time() const {

@@ -6,7 +6,7 @@ namespace buddy {
 namespace {
 
 TEST(ReturnQueueTest, EachDiskTakesItsMostUrgentVolumeOncePerInterval) {
-  ReturnQueue queue([](VolumeId) { return false; });
+  ReturnQueue queue([](VolumeId) { return LoadLevel::kBusy; });
   queue.push(DiskId{1}, VolumeId{1}, 5);
   queue.push(DiskId{1}, VolumeId{2}, 1);
   queue.push(DiskId{1}, VolumeId{2}, 9);
@@ -16,21 +16,41 @@ TEST(ReturnQueueTest, EachDiskTakesItsMostUrgentVolumeOncePerInterval) {
   EXPECT_EQ(queue.pop(now), VolumeId{3});
   queue.push(DiskId{2}, VolumeId{4}, 1);
   EXPECT_EQ(queue.pop(now), std::nullopt);
-  now += ReturnQueue::kMaxInterval;
+  now += 400ms;
   EXPECT_EQ(queue.pop(now), VolumeId{1});
   EXPECT_EQ(queue.pop(now), VolumeId{4});
   EXPECT_EQ(queue.pop(now + 1h), std::nullopt);
 }
 
 TEST(ReturnQueueTest, LongBacklogIsSpreadOverTheMaximumDuration) {
-  ReturnQueue queue([](VolumeId) { return false; });
+  ReturnQueue queue([](VolumeId) { return LoadLevel::kBusy; });
   for (uint64_t id = 1; id <= 1000; ++id) queue.push(DiskId{1}, VolumeId{id}, 0);
-  EXPECT_EQ(queue.estimate_remaining_time(), ReturnQueue::kMaxDuration);
+  EXPECT_EQ(queue.estimate_remaining_time(), 27s);
   size_t popped_count = 0;
-  for (Duration elapsed{}; elapsed < ReturnQueue::kMaxDuration / 2; elapsed += 10ms) {
+  for (Duration elapsed{}; elapsed < 13500ms; elapsed += 10ms) {
     while (queue.pop(MonotonicTime{elapsed})) ++popped_count;
   }
   EXPECT_EQ(popped_count, 500U);
+}
+
+TEST(ReturnQueueTest, RateFollowsTheLoadLevel) {
+  LoadLevel level{};
+  ReturnQueue queue([&level](VolumeId) { return level; });
+  for (uint64_t id = 1; id <= 100; ++id) queue.push(DiskId{1}, VolumeId{id}, 0);
+  MonotonicTime now{};
+  const auto count_per_second = [&](LoadLevel new_level) {
+    level = new_level;
+    int count = 0;
+    for (const MonotonicTime end_time = now + 1s; now < end_time; now += 1ms)
+      count += queue.pop(now) ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(count_per_second(LoadLevel::kLight), 50);
+  for (uint64_t id = 101; id <= 1250; ++id) queue.push(DiskId{1}, VolumeId{id}, 0);
+  EXPECT_EQ(count_per_second(LoadLevel::kIdle), 200);
+  EXPECT_EQ(count_per_second(LoadLevel::kSaturated), 5);
+  EXPECT_NEAR(count_per_second(LoadLevel::kBusy), 1200.0 / 27, 1);
+  EXPECT_NEAR(count_per_second(LoadLevel::kLight), 1200.0 / 27, 1);
 }
 
 }  // namespace

@@ -134,7 +134,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
     return request_rates.contains(volume) ? request_rates.at(volume) : 0;
   }
   double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
-  bool are_disks_idle(VolumeId /*volume*/) const override { return false; }
+  LoadLevel get_load_level(VolumeId /*volume*/) const override { return LoadLevel::kBusy; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
   uint64_t get_reservable_bytes(DiskId disk, const Volume* /*volume*/) const override {
     return full_disks.contains(disk) ? 0 : kTiB;

@@ -12,6 +12,12 @@ void LineageExecutor::poll() {
   advance();
 }
 
+bool LineageExecutor::is_settled() const {
+  const proto::Lineage& lineage = view_.get_lineage();
+  return !is_reported_ && !reservation_.is_in_force() && !lineage.has_rollback() &&
+         std::ranges::none_of(lineage.snapshots(), is_pending);
+}
+
 void LineageExecutor::advance_requests() {
   if (!view_.is_primary_complete) return;
   // A clone copies its parent only once its log has passed kParentVersion. This changes nothing

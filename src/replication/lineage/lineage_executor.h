@@ -34,6 +34,8 @@ class LineageExecutor {
   }
   // Call it periodically, and when the view has changed.
   void poll();
+  // Nothing is requested or reported. Only the snapshots' charge can then become outdated.
+  bool is_settled() const;
 
  private:
   void advance_requests();

@@ -13,9 +13,10 @@ constexpr Duration kTimelyLatency = kLateLatency / 2;
 
 }  // namespace
 
-AttemptLimiter::Permit::~Permit() {
-  if (state_ == State::kQueued) limiter_.queue_.erase(limiter_.queue_.iterator_to(*this));
-  release();
+void AttemptLimiter::Permit::cancel() {
+  if (state_ != State::kQueued) return release();
+  limiter_.queue_.erase(limiter_.queue_.iterator_to(*this));
+  state_ = State::kIdle;
 }
 
 bool AttemptLimiter::Permit::try_acquire() {
@@ -46,9 +47,8 @@ void AttemptLimiter::Permit::prioritize() {
 
 void AttemptLimiter::Permit::record_prepare_latency(Duration latency) {
   if (latency > kLateLatency) return record_prepare_failure();
-  if (latency > kTimelyLatency) return;
-  limiter_.limit_ = std::min(limiter_.limit_ + 1, limiter_.max_count_);
-  limiter_.grant_queued_permits();
+  if (latency <= kTimelyLatency)
+    limiter_.set_limit(std::min(limiter_.limit_ + 1, limiter_.max_count_));
 }
 
 void AttemptLimiter::Permit::record_prepare_failure() {
@@ -61,6 +61,11 @@ void AttemptLimiter::Permit::record_prepare_failure() {
   ++limiter_.decrease_count_;
   limiter_.limit_ =
       std::max(std::min(limiter_.limit_, limiter_.admitted_count_) / 2, limiter_.min_count_);
+}
+
+void AttemptLimiter::set_limit(size_t limit) {
+  limit_ = limit;
+  grant_queued_permits();
 }
 
 void AttemptLimiter::grant_queued_permits() {

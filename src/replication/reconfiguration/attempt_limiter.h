@@ -27,12 +27,16 @@ class AttemptLimiter {
         : limiter_(limiter), on_granted_(std::move(on_granted)) {}
     Permit(const Permit&) = delete;
     Permit& operator=(const Permit&) = delete;
-    ~Permit();
+    ~Permit() { cancel(); }
 
     // Admits one attempt, or queues the permit. A further attempt waits behind all queued permits.
     bool try_acquire();
     // Ends an admission. A queued permit stays queued.
     void release();
+    // Ends an admission, or leaves the queue.
+    void cancel();
+    bool is_queued() const { return state_ == State::kQueued; }
+    bool is_acquired() const { return state_ == State::kAcquired; }
     // Moves a queued permit to the front.
     void prioritize();
     // The admitted attempt's prepare was answered after `latency`, or has failed.
@@ -54,6 +58,8 @@ class AttemptLimiter {
       : min_count_(min_count), max_count_(max_count), limit_(max_count) {}
 
   size_t get_limit() const { return limit_; }
+  void set_limit(size_t limit);
+  size_t get_admitted_count() const { return admitted_count_; }
 
  private:
   void grant_queued_permits();

@@ -20,6 +20,9 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
   const Duration client_age = std::exchange(report.age, {});
+  // A client that has confirmed its fault reports an age beyond the controller's delay.
+  const bool has_new_complaint =
+      client_age > sent_client_age_ && client_age >= sent_client_age_ + retry_delay_;
   const PairReport previous = std::exchange(report_, report);
   if (!previous.has_fault() || report.is_stalled() != previous.is_stalled()) {
     fault_start_time_ = now;
@@ -40,9 +43,10 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
     return min_send_time;
   }
   if (attempt_ == 0) {
-    const bool has_changed = report != sent_report_ && !is_bug_seeded("refusal_delays_new_report");
+    const bool has_changed = (report != sent_report_ || has_new_complaint) &&
+                             !is_bug_seeded("refusal_delays_new_report");
     if (now < next_send_time_ && !has_changed) return next_send_time_;
-    if (permit_ != nullptr && !permit_->try_acquire()) return std::nullopt;
+    if (try_admit_ && !try_admit_(report)) return std::nullopt;
     attempt_ = runtime.generate_random() | 1;
     sent_session_ = 0;
   }
@@ -53,6 +57,7 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   if (session == 0 || (session == sent_session_ && !is_repeat_due)) return std::nullopt;
   sent_session_ = session;
   sent_report_ = report;
+  sent_client_age_ = client_age;
   next_send_time_ = now + add_jitter(runtime, kAttemptTimeout);
 
   proto::PartnerRequest& request = *host_.get_control_batch().add_partner_requests();
@@ -80,9 +85,9 @@ void GrantRequester::finish_attempt(Duration delay) {
 }
 
 void GrantRequester::handle_refusal(const proto::Refusal& refusal) {
-  const Duration delay =
-      std::max<Duration>(1ms * refusal.retry_after_milliseconds(), kMinRetryDelay);
-  finish_attempt(delay + add_jitter(host_.get_runtime(), delay / 8));
+  retry_delay_ = std::max<Duration>(1ms * refusal.retry_after_milliseconds(), kMinRetryDelay);
+  finish_attempt(retry_delay_ +
+                 add_jitter(host_.get_runtime(), std::min(retry_delay_ / 8, kMinRetryDelay)));
 }
 
 void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidate,

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "replication/control_sender.h"
 #include "replication/peer_link.h"
-#include "replication/reconfiguration/attempt_limiter.h"
 #include "rpc/pair_report.h"
 
 namespace buddy {
@@ -18,9 +18,11 @@ enum class Demand { kUnknown, kNone, kWaiting };
 // at a time, repeated under the same attempt number until it is answered.
 class GrantRequester {
  public:
-  // Each attempt acquires `permit`, unless that is null. The caller releases it.
-  GrantRequester(ControlSender& host, VolumeId volume, AttemptLimiter::Permit* permit = nullptr)
-      : host_(host), volume_(volume), permit_(permit) {}
+  // Returns whether an attempt for the report may start. If not, the caller polls again later.
+  using Admission = std::function<bool(const PairReport&)>;
+
+  GrantRequester(ControlSender& host, VolumeId volume, Admission try_admit = {})
+      : host_(host), volume_(volume), try_admit_(std::move(try_admit)) {}
 
   // Call it at each poll. It measures the age of `report`, unless that has no fault of its own.
   // No attempt starts before `min_send_time`. Returns when the next one may, if that is in the
@@ -29,6 +31,9 @@ class GrantRequester {
       PairReport report, Epoch known_epoch, Demand demand,
       MonotonicTime min_send_time = MonotonicTime::min());
   bool has_attempt() const { return attempt_ != 0; }
+  // As of the last poll.
+  bool is_report_needed() const { return report_.is_needed(); }
+  bool has_failures() const { return !failures_.empty(); }
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
   // Ends the attempt, and starts none for `delay` unless the report changes.
@@ -57,10 +62,12 @@ class GrantRequester {
 
   ControlSender& host_;
   const VolumeId volume_;
-  AttemptLimiter::Permit* const permit_;
+  const Admission try_admit_;
   // The latest report and the latest sent one, without their ages.
   PairReport report_;
   PairReport sent_report_;
+  Duration sent_client_age_{};
+  Duration retry_delay_{};  // Of the last refusal.
   MonotonicTime fault_start_time_{};
   uint64_t attempt_ = 0;
   uint64_t sent_session_ = 0;

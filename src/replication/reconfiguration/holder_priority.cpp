@@ -14,10 +14,6 @@ constexpr Duration kMaxReportDelay = kStallBound;
 constexpr Duration kMaxDelayOfOtherClient = (kStallBound - kClientPresenceTimeout) / 2;
 // An idle primary reports after kReportWindow.
 constexpr Duration kIdleBuddyDelay = 2 * kReportWindow;
-// The holder's answer is polled after this share of the delay so far, within these limits.
-constexpr int kPollDivisor = 8;
-constexpr Duration kMinPollDelay = 1ms;
-constexpr Duration kMaxPollDelay = kHeartbeatInterval / 4;
 
 }  // namespace
 
@@ -64,15 +60,14 @@ MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_tim
     delay = kIdleBuddyDelay;
   }
   may_report_ = age >= delay;
-  return may_report_ ? MonotonicTime::min()
-                     : now + std::clamp(age / kPollDivisor, kMinPollDelay, kMaxPollDelay);
+  return may_report_ ? MonotonicTime::min() : *silence_start_time_ + delay;
 }
 
 Duration HolderPriority::probe_holder(ClientId holder, Duration detection_time, bool is_slow) {
   if (host_.get_runtime().get_time() < holder_complaint_expiry_) return 0s;
   // The volumes of a server that fail together share one probe.
   const ClientPath path = host_.get_clients().probe_path(
-      holder, silence_start_time_.value() - detection_time, /*accepts_write=*/is_slow);
+      holder, silence_start_time_.value() - detection_time, /*accepts_write=*/is_slow, volume_);
   if (path == ClientPath::kConfirmed) return 0s;
   return path == ClientPath::kActive ? kMaxDetectionTime - detection_time : kMaxReportDelay;
 }
@@ -86,7 +81,7 @@ Duration HolderPriority::probe_other_clients(ClientId holder, Duration detection
   for (const ClientId client : recent_clients_) {
     if (client == ClientId{} || client == holder) continue;
     path = std::min(path, host_.get_clients().probe_path(client, start_time - detection_time,
-                                                         /*accepts_write=*/false));
+                                                         /*accepts_write=*/false, volume_));
   }
   if (path == ClientPath::kSilent) return kMaxReportDelay;
   if (path != ClientPath::kActive) return 0s;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "attachment/attachment_table.h"
 #include "health/stall_bound.h"
@@ -27,14 +28,19 @@ class HolderPriority {
   bool accept_handover(const PendingRequest& request);
   // This member was the primary, and is now the buddy.
   void record_demotion();
-  // The link to the partner is slow, or a request has waited for all of the detection time.
-  void record_slow_pair() { slow_pair_expiry_ = host_.get_runtime().get_time() + kStallBound; }
+  // Whether the link to the partner is slow, or a request has waited for all of the detection time.
+  // It holds until the next call.
+  void set_slow_pair(bool is_slow) {
+    if (std::exchange(is_pair_slow_, is_slow) || is_slow)
+      slow_pair_expiry_ = host_.get_runtime().get_time() + kStallBound;
+  }
 
   // Call it at each poll. `detection_time` is set while the member could only replace a complete
   // partner whose link is silent. That partner goes first unless the holder reaches this member.
   // Without a holder, the primary goes first if its readers reach it. A waiting client shortens a
   // delay only if it could use this member.
-  // Returns when to ask again, or a time that has passed if the member may report.
+  // Returns when the delay ends, or a time that has passed if the member may report. A client's
+  // answer to a probe causes a poll before that.
   MonotonicTime delay_report(std::optional<Duration> detection_time, bool has_waiting_request,
                              bool is_primary);
 
@@ -58,6 +64,7 @@ class HolderPriority {
   std::optional<MonotonicTime> probe_start_time_;
   // The delay of the current silence has ended.
   bool may_report_ = false;
+  bool is_pair_slow_ = false;
 };
 
 }  // namespace buddy

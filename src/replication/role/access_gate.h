@@ -37,6 +37,10 @@ class AccessGate {
   Answer reserve_volume(const PendingRequest& request, uint64_t number);
   // Revokes a handover permit whose timeout has passed.
   void expire_permit();
+  bool has_expiring_permit() const {
+    const proto::AttachmentTable& table = attachments_.get_table();
+    return table.is_handover_allowed() && table.handover_timeout_seconds() != 0;
+  }
 
  private:
   // Returns false if the client has sent a later change.

@@ -62,7 +62,7 @@ void BuddyLog::handle_store_progress() {
     CHECK_LE(log_.get_durable_sequence(), log_.get_copy().get_last_sequence());
     const MonotonicTime now = host_.get_runtime().get_time();
     link_->send(AppendReply{volume_, epoch_, log_.get_durable_sequence(), now + echo_offset_,
-                            host_.get_disk_scheduler().get_advice(volume_, now)});
+                            host_.get_advice(volume_, now)});
   }
   store_backlog();
 }

@@ -397,7 +397,7 @@ ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus statu
   if (status == ReplyStatus::kOk && is_modification(request.header.operation))
     reply.committed_sequence = log_.get_copy().watermark;
   reply.server_time = now - request.arrival_time;
-  reply.advice = host_.get_disk_scheduler().get_advice(request.header.volume, now);
+  reply.advice = host_.get_advice(request.header.volume, now);
   if (!is_query(request.header.operation)) {
     reply.buddy_round_trip = log_.get_buddy_load().round_trip;
     reply.advice.merge(log_.get_buddy_load().advice);

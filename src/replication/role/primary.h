@@ -43,6 +43,11 @@ class Primary {
   void handle_append_reply(const AppendReply& reply);
   void handle_store_progress();
   void poll();
+  // See Replica::is_settled.
+  bool is_settled() const {
+    return !has_requests() && log_.is_settled() && lineage_.is_settled() &&
+           !gate_.has_expiring_permit();
+  }
 
   // Refuses every unanswered request. Call it before destruction, except in a crash.
   void refuse_all_requests();

@@ -84,6 +84,8 @@ bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
 Sequence PrimaryLog::append(LogEntry entry) {
   const Sequence sequence = get_copy().get_last_sequence() + 1;
   entry.sequence = sequence;
+  // No poll has renewed it while the replica was settled.
+  if (get_copy().tail.empty()) unblocked_time_ = runtime_.get_time();
   link_wait_.set_active(true);
   if (is_joined()) send_entry(entry);
   log_.append(std::move(entry));

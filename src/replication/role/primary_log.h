@@ -15,7 +15,7 @@ class PrimaryLog {
   // From the latest AppendReply.
   struct BuddyLoad {
     Duration round_trip{};
-    DiskAdvice advice;
+    ServerAdvice advice;
   };
 
   // The configuration is committed, so the tail is durable on both members. The buddy accepted the
@@ -71,6 +71,8 @@ class PrimaryLog {
   void handle_store_progress();
   // Joins a new link session, and sends a watermark that no Append has carried.
   void poll();
+  // See Replica::is_settled.
+  bool is_settled() const { return get_copy().tail.empty() && !next_forward_time_; }
 
  private:
   bool is_joined() const { return joined_session_ != 0 && joined_session_ == link_->get_session(); }

@@ -43,8 +43,9 @@ ReplyStatus ReconnectNotifier::advance_request(VolumeId volume, const std::set<C
   if (!progress.is_sent) {
     bool are_all_reachable = now >= discovery_end_time_;
     for (const ClientId client : clients) {
-      are_all_reachable &= clients_.probe_path(client, progress.start_time,
-                                               /*accepts_write=*/false) == ClientPath::kConfirmed;
+      are_all_reachable &=
+          clients_.probe_path(client, progress.start_time,
+                              /*accepts_write=*/false, std::nullopt) == ClientPath::kConfirmed;
     }
     if (!are_all_reachable && now < progress.start_time + kClientPresenceTimeout)
       return ReplyStatus::kWaitingForClient;

@@ -20,6 +20,7 @@ class MockHost : public ReplicaHost {
   MOCK_METHOD(VolumeView, get_view, (VolumeId), (const, override));
   MOCK_METHOD(proto::ServerCondition, get_condition, (), (const, override));
   MOCK_METHOD(SpaceShortage, get_space_shortage, (), (const, override));
+  ServerAdvice get_advice(VolumeId /*volume*/, MonotonicTime /*now*/) const override { return {}; }
   void record_stored_write(VolumeId /*volume*/, uint64_t /*size_bytes*/) override {}
   bool try_claim_fill_space(VolumeId /*volume*/, uint64_t /*size_bytes*/) override { return true; }
   MOCK_METHOD(std::shared_ptr<PeerLink>, get_link, (DiskId), (override));

@@ -98,6 +98,14 @@ std::vector<Store*> SimulatedServer::list_stores() const {
   return stores;
 }
 
+double SimulatedServer::get_metric(std::string_view name) const {
+  MetricList metrics;
+  for (const auto& loop : loops_) loop->collect_metrics(metrics);
+  double sum = 0;
+  for (const Metric& metric : metrics) sum += metric.name == name ? metric.value : 0;
+  return sum;
+}
+
 std::map<size_t, DiskId> SimulatedServer::get_latest_disks() const {
   std::map<size_t, DiskId> disks = latest_disks_;
   for (size_t index = 0; index < loops_.size(); ++index) {

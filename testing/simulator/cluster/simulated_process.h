@@ -79,6 +79,8 @@ class SimulatedServer final : public SimulatedProcess {
 
   // The open stores.
   std::vector<Store*> list_stores() const;
+  // The sum over the event loops.
+  double get_metric(std::string_view name) const;
   // Of each event loop, the disk that it has open, or else had open last.
   std::map<size_t, DiskId> get_latest_disks() const;
   // `message` is a registration that this server is sending.

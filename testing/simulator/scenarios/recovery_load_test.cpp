@@ -196,9 +196,10 @@ TEST_F(RecoveryLoadTest, HoldDownAppliesIfTheFailoverPrecededTheAbsence) {
   EXPECT_TRUE(wait_until_synchronized(3s));
 }
 
-TEST_F(RecoveryLoadTest, RejoinsArePacedOnlyWhileThereAreRequests) {
-  for (const bool has_requests : {false, true}) {
-    SCOPED_TRACE(has_requests);
+TEST_F(RecoveryLoadTest, RejoinsOfOneServerArePacedOnlyOnBusyProcessors) {
+  for (const auto& [has_requests, is_busy] :
+       {std::pair{false, false}, {true, false}, {true, true}}) {
+    SCOPED_TRACE(fmt::format("has_requests={} is_busy={}", has_requests, is_busy));
     start_cluster({.server_count = 3});
     cluster->set_sample_probabilities(0, 0);
     std::map<VolumeId, DiskId> primaries;
@@ -213,13 +214,16 @@ TEST_F(RecoveryLoadTest, RejoinsArePacedOnlyWhileThereAreRequests) {
     // The hold-down takes 5 s of these.
     for (Duration time{}; time < 8s; time += 100ms) {
       if (has_requests) submit_write(3);
+      for (SimulatedServer& server : cluster->get_servers())
+        cluster->get_world().occupy_group(server.get_host().get_event_group(),
+                                          is_busy ? 40ms : 0ms);
       cluster->run_for(100ms);
     }
     const bool is_restored = std::ranges::all_of(primaries, [&](const auto& entry) {
       return cluster->is_synchronized(entry.first) &&
              cluster->get_volume(entry.first).primary == entry.second;
     });
-    EXPECT_EQ(is_restored, !has_requests);
+    EXPECT_EQ(is_restored, !is_busy);
   }
 }
 
