@@ -139,9 +139,7 @@ void FlowControl::finish_attempt(RequestPart& part, const ClientReply& reply) {
 void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply,
                                MonotonicTime now) {
   max_part_bytes_ = std::min<uint64_t>(reply.advice.max_part_bytes, kMaxRequestBytes);
-  if (reply.advice.processor >= ProcessorAdvice::kBusy) busy_advice_expiry_ = now + kAdviceLifetime;
-  if (reply.advice.processor >= ProcessorAdvice::kAboveShare)
-    share_advice_expiry_ = now + kAdviceLifetime;
+  if (reply.advice.is_processor_busy != 0) busy_advice_expiry_ = now + kAdviceLifetime;
   const Duration latency = now - part.send_time;
   // A read's round trip to the buddy is outside its server_time, and a write's is inside.
   const Duration network_time =
@@ -197,8 +195,7 @@ bool FlowControl::is_small(const VolumeRequest& request) {
 }
 
 bool FlowControl::is_ordinary(const VolumeRequest& request, MonotonicTime now) const {
-  return is_small(request) && (now >= share_advice_expiry_ || !request.has_range()) &&
-         ordinary_limiter_.get_delay(now) == Duration::zero();
+  return is_small(request) && ordinary_limiter_.get_delay(now) == Duration::zero();
 }
 
 }  // namespace buddy

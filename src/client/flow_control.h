@@ -4,8 +4,7 @@
 // in network queues that it shares with other volumes. The servers' DiskScheduler shares the disks.
 //
 // The requests of an ordinary guest, which are small and few enough, yield only to an overload.
-// All others are bulk, and also yield to a short queue. So are all requests of a volume that is
-// above its share of a server's processor. See journal/client-window.md.
+// All others are bulk, and also yield to a short queue. See journal/client-window.md.
 
 #include "client/base_delay.h"
 #include "client/congestion_window.h"
@@ -81,9 +80,8 @@ class FlowControl {
   // still fill the overload window, except for one block at a time.
   uint64_t overdue_write_bytes_ = 0;
   uint64_t max_part_bytes_ = kMaxRequestBytes;
-  // Of ProcessorAdvice::kBusy and kAboveShare. Only the replies to writes have the buddy's advice.
+  // Of ServerAdvice::is_processor_busy. Only the replies to writes have the buddy's advice.
   MonotonicTime busy_advice_expiry_{};
-  MonotonicTime share_advice_expiry_{};
 };
 
 }  // namespace buddy

@@ -15,7 +15,7 @@ constexpr Duration kMaxLateness = 8 * kTimeSlice;
 }  // namespace
 
 LoadMeter::LoadMeter(Runtime& runtime, Duration interval, Duration first_delay,
-                     std::function<void(const Sample&)> on_tick)
+                     std::function<void()> on_tick)
     : runtime_(runtime),
       interval_(interval),
       on_tick_(std::move(on_tick)),
@@ -37,12 +37,11 @@ void LoadMeter::take_sample() {
   const Duration elapsed = std::max<Duration>(now - std::exchange(sample_time_, now), 1ns);
   const Duration previous_busy_time = std::exchange(busy_time_, runtime_.get_busy_time());
   const double utilization = to_seconds(busy_time_ - previous_busy_time) / to_seconds(elapsed);
-  const Sample sample{elapsed, std::clamp(utilization, 0.0, 1.0)};
   const Duration lateness = std::clamp(now - deadline_, Duration::zero(), kMaxLateness);
-  utilization_ += (sample.utilization - utilization_) * kSampleWeight;
+  utilization_ += (std::clamp(utilization, 0.0, 1.0) - utilization_) * kSampleWeight;
   late_seconds_ += (to_seconds(lateness) - late_seconds_) * kSampleWeight;
   start_timer(interval_);
-  if (on_tick_) on_tick_(sample);
+  if (on_tick_) on_tick_();
 }
 
 }  // namespace buddy

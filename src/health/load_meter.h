@@ -23,17 +23,13 @@ constexpr LoadLevel classify_load(double load) {
 // own time does not show the other processes on its core, but the lateness of its timers does.
 class LoadMeter {
  public:
-  struct Sample {
-    Duration duration{};
-    double utilization = 0;  // By the loop itself.
-  };
-
   // It takes a sample every `interval`, and then calls `on_tick`, so that the owner's periodic work
   // needs no wake-up of its own. The first sample is after `first_delay`.
   LoadMeter(Runtime& runtime, Duration interval, Duration first_delay,
-            std::function<void(const Sample&)> on_tick = {});
+            std::function<void()> on_tick = {});
 
-  // From 0 to 1.
+  // From 0 to 1: of the loop itself, and with the other processes.
+  double get_utilization() const { return utilization_; }
   double get_load() const;
   LoadLevel get_level() const { return classify_load(get_load()); }
 
@@ -43,7 +39,7 @@ class LoadMeter {
 
   Runtime& runtime_;
   const Duration interval_;
-  const std::function<void(const Sample&)> on_tick_;
+  const std::function<void()> on_tick_;
   std::unique_ptr<Timer> timer_;
   MonotonicTime deadline_{};
   MonotonicTime sample_time_ = runtime_.get_time();

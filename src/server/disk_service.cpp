@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kTicksPerSecond = 1s / kHeartbeatInterval;
 // The tick after a probe reports a lagging disk, before a member's hung disk can cause a failover.
 constexpr uint64_t kTicksPerProbe = kTicksPerSecond - 1;
+// Of the loop's own time. Clients cannot relieve a core that other processes occupy.
+constexpr double kBusyUtilization = 0.5;
 
 bool is_from_server(const Connection& connection) {
   return has_right(connection.get_channel().get_peer(), Right::kActAsServer);
@@ -30,7 +32,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       on_rejected_(std::move(on_rejected)),
       poll_sweep_(runtime, [this](VolumeId first) { return replicas_.poll_slice(first); }),
       load_meter_(runtime, kHeartbeatInterval, add_jitter(runtime, kHeartbeatInterval),
-                  std::bind_front(&DiskService::run_periodic_work, this)),
+                  [this] { run_periodic_work(); }),
       links_(make_link_context(), addresses_),
       clients_(
           runtime, store.get_disk_id(),
@@ -114,9 +116,6 @@ void DiskService::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_server_processor_load",
              "From 0 to 1, including other processes on the event loop's core.",
              load_meter_.get_load());
-  add_metric(metrics, "buddy_server_is_limiting_volumes",
-             "1 while the event loop is saturated, and its busiest volumes wait in their clients.",
-             processor_shares_.is_saturated() ? 1 : 0);
   add_metric(metrics, "buddy_server_links", "Links to other servers.", links_.get_link_count());
   add_metric(metrics, "buddy_server_unreachable_links", "Links whose peer is silent.",
              links_.list_unreachable_peers().size());
@@ -146,8 +145,6 @@ void DiskService::reject_store(StoreDisposal disposal, const std::string& reason
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
   reply.request_id = request.header.request_id;
   statistics_.record_reply(request, reply.status, runtime_.get_time());
-  if (request.header.operation == Operation::kRead)
-    processor_shares_.record_request(request.header.volume, payload.size());
   clients_.send_reply(request.session, reply, std::move(payload));
 }
 
@@ -286,8 +283,8 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   }
 }
 
-void DiskService::run_periodic_work(const LoadMeter::Sample& load) {
-  processor_shares_.update_shares(load, load_meter_.get_level());
+void DiskService::run_periodic_work() {
+  is_processor_busy_ = load_meter_.get_utilization() > kBusyUtilization;
   replicas_.get_scheduler().set_saturated(load_meter_.get_level() == LoadLevel::kSaturated);
   update_condition();
   spare_space_.update();

@@ -19,7 +19,6 @@
 #include "server/fill_sender.h"
 #include "server/gateway_reporter.h"
 #include "server/link_table.h"
-#include "server/processor_shares.h"
 #include "server/revocation_tracker.h"
 #include "server/spare_space_monitor.h"
 
@@ -52,7 +51,7 @@ class DiskService final : private ReplicaHost {
   DiskScheduler& get_disk_scheduler() override { return disk_scheduler_; }
   ServerAdvice get_advice(VolumeId volume, MonotonicTime now) const override {
     ServerAdvice advice = disk_scheduler_.get_advice(volume, now);
-    advice.processor = processor_shares_.get_advice(volume);
+    advice.is_processor_busy = is_processor_busy_ ? 1 : 0;
     return advice;
   }
   SnapshotClient& get_snapshot_client() override { return *snapshot_client_; }
@@ -62,7 +61,6 @@ class DiskService final : private ReplicaHost {
   proto::ServerCondition get_condition() const override { return condition_; }
   SpaceShortage get_space_shortage() const override { return spare_space_.get_shortage(); }
   void record_stored_write(VolumeId volume, uint64_t size_bytes) override {
-    processor_shares_.record_request(volume, size_bytes);
     spare_space_.record_change(volume);
     spare_space_.record_write(volume, size_bytes);
   }
@@ -86,7 +84,7 @@ class DiskService final : private ReplicaHost {
   void route_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   void handle_controller_message(const proto::ControllerMessage& message);
   void schedule_poll() { poll_sweep_.request_sweep(); }
-  void run_periodic_work(const LoadMeter::Sample& load);
+  void run_periodic_work();
   void update_fill_port();
   void report_statistics();
   void update_condition();
@@ -98,6 +96,7 @@ class DiskService final : private ReplicaHost {
   proto::ServerCondition condition_ = proto::CONDITION_HEALTHY;
   bool is_stopping_ = false;
   bool is_recopy_paused_ = true;
+  bool is_processor_busy_ = false;
   uint64_t tick_count_ = 0;
   Duration reported_busy_time_ = runtime_.get_busy_time();
 
@@ -107,7 +106,6 @@ class DiskService final : private ReplicaHost {
   ForegroundBaseline baseline_;
   VolumeSweep poll_sweep_;
   LoadMeter load_meter_;
-  ProcessorShares processor_shares_;
   KeyAdmission admission_;
   RevocationTracker revocations_{make_revocation_handlers()};
   LinkTable links_;

@@ -329,17 +329,6 @@ TEST_P(FairnessTest, ReadsSaturateDiskOperations) {
   }
 }
 
-TEST_P(FairnessTest, SmallRequestsSaturateProcessors) {
-  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
-    start_volumes({6, kind, kBlockBytes, 64});
-    for (SimulatedServer& server : cluster->get_servers())
-      server.get_host().get_event_group().set_event_time(200us);
-    const Figures figures = measure_overload(3s);
-    check_known_miss(figures.p99, figures.get_p99_goal(), 3,
-                     "a request waits for a turn of the loop at each step");
-  }
-}
-
 // The store's checkpoints must keep up with the trims, and their I/O is not scheduled by volume.
 TEST_P(FairnessTest, TrimsSaturateDisks) {
   start_volumes({40, Kind::kZero, 4 * kMiB, 32});
