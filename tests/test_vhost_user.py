@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import vhost_user
-from gateways import Gateway
+from gateways import Gateway, get_gateway_name
 from guest_disks import VhostUserDisk
 from harness import BUDDY, KIB, MIB, wait_until
 from nbd_tools import start_tool
@@ -88,6 +88,18 @@ def test_gateway_without_self_attach_serves_its_sockets(cluster, disk, scratch_d
         cluster.run("volume", "detach", "disk", "vm")
         wait_until(lambda: not os.path.exists(guest.path), "the socket is removed", 10)
         assert not guest.write(0, b"b" * BLOCK)
+
+
+def test_sockets_serve_the_volumes_of_several_cells(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    for cell in range(2):
+        name = cluster.create_volume(f"disk{cell}", "64M", "--cell", cell)["name"]
+        path = attach_socket(cluster, get_gateway_name(cluster), volume_name=name)
+        with FrontEnd(path) as front_end:
+            request = front_end.submit(vhost_user.WRITE, 0, b"a" * BLOCK)
+            assert front_end.wait_for_result(request) == (vhost_user.STATUS_OK, b"")
+            cluster.run("volume", "detach", name, "vm")
+            wait_until(lambda: not os.path.exists(path), "the socket is removed", 10)
 
 
 @shared_cluster
@@ -186,6 +198,19 @@ def test_truncated_memory_closes_only_its_connection_and_stores_nothing(cluster,
         assert front_end.socket.recv(1) == b""
         assert other.read(0, 16 * BLOCK) == b"a" * 16 * BLOCK
         assert other.front_end.connection_count == 1
+
+
+@shared_cluster
+def test_interrupt_that_would_block_stalls_no_other_guest(gateway):
+    with VhostUserDisk(gateway, "--shared") as other, \
+            VhostUserDisk(gateway, "--shared", name="hostile") as hostile:
+        full_event = os.eventfd(0, os.EFD_CLOEXEC)
+        os.eventfd_write(full_event, 2**64 - 2)
+        hostile.front_end.send(vhost_user.SET_VRING_CALL, bytes(8), full_event)
+        os.close(full_event)
+        hostile.start_write(0, b"a" * BLOCK)
+        wait_until(lambda: other.read(0, BLOCK) == b"a" * BLOCK, "the write has been executed")
+        gateway.stop()
 
 
 @shared_cluster

@@ -147,9 +147,8 @@ bool NbdTransmission::may_consume_message() const {
 bool NbdTransmission::consume_message(ByteSpan& input) {
   if (state_ == State::kHeader && partial_read_.fill_struct(header_, input)) {
     handle_header();
-  } else if (state_ == State::kWaitingForMemory && executor_.must_await_rate_window(request_)) {
-    return false;
-  } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
+  } else if (state_ == State::kWaitingForMemory && !executor_.must_await_rate_window(request_) &&
+             memory_.try_reserve(get_memory_bytes(header_))) {
     if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
     state_ = State::kPayload;
   } else if (state_ == State::kPayload && partial_read_.fill(payload_.span(), input)) {

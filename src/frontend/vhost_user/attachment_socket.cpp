@@ -140,8 +140,10 @@ void AttachmentSocket::inspect_token() {
 
 void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& result) {
   if (is_released_ || state_ == State::kEnded) return;
-  if (!result) return fail_check(result.error());
-  if (!result->has_attachment()) {
+  // A key without self-attach loses its right to a volume with its last attachment there.
+  if (!result && result.error().code != ErrorCode::kUnauthenticated)
+    return fail_check(result.error());
+  if (!result || !result->has_attachment()) {
     return end({ErrorCode::kFenced,
                 fmt::format("the attachment of volume '{}' has ended", disk_.volume_name)});
   }
@@ -159,14 +161,12 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
       lifetime_.guard(std::bind_front(&AttachmentSocket::finish_check, this)));
 }
 
-// A key without self-attach loses its right to a volume with its last attachment there.
 void AttachmentSocket::fail_check(const Error& error) {
   if (is_released_ || state_ == State::kEnded) return;
   const bool is_absent =
       error.code == ErrorCode::kNotFound || error.code == ErrorCode::kUnauthenticated;
-  const Check& check = checks_.front();
   if (state_ == State::kUnconfirmed ||
-      (is_absent && check.trusts_absence && (check.callback || connections_.empty()))) {
+      (is_absent && checks_.front().trusts_absence && connections_.empty())) {
     return end(error);
   }
   finish_check(tl::unexpected(error));

@@ -64,8 +64,8 @@ class AttachmentSocket {
 
   struct Check {
     Client::Callback<void> callback;
-    // A controller with an empty or outdated log knows no volume either. So that answer removes a
-    // socket only if no guest can be about to reconnect, or if an operator has asked.
+    // A controller with an empty or outdated log also denies a volume. So that answer removes only
+    // a socket without connections, and not when a guest may be about to reconnect.
     bool trusts_absence = false;
   };
 

@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kProtocolFeatures = kMultipleQueues | kSharedLog | kReplyAcknowledgement |
                                        kBackEndChannel | kConfig | kSharedInflightRegion;
 constexpr size_t kMaxBatchMessageCount = 16;
+constexpr Duration kIdentificationRetryDelay = 100ms;
 // After this long without a message, the front end is taken to be between two exchanges. Within
 // one, QEMU 7.2 recovers neither from a close nor from a request on the back-end channel.
 constexpr Duration kExchangeTimeout = 100ms;
@@ -119,11 +120,11 @@ void FrontEndConnection::continue_transferred(const std::shared_ptr<ConnectionGr
 void FrontEndConnection::receive_messages() {
   for (size_t count = 0; count < kMaxBatchMessageCount; ++count) {
     if (socket_ == nullptr) return;
-    if (draining_queue_ != nullptr) {
-      if (!has_peer_closed(socket_->get())) return;
+    if ((draining_queue_ != nullptr || device_ == nullptr) && has_peer_closed(socket_->get())) {
       return close({ErrorCode::kConnectionClosed, "the peer has closed"});
     }
-    if (const Result<> result = identify_front_end(); !result) return close(result.error());
+    if (draining_queue_ != nullptr) return;
+    if (device_ == nullptr && !try_identify_front_end()) return;
     Result<std::optional<Message>> received = reader_.receive_message(socket_->get());
     if (!received) return close(received.error());
     std::optional<Message>& message = *received;
@@ -140,15 +141,15 @@ void FrontEndConnection::receive_messages() {
 }
 
 // No relay can serve several guests on this protocol, so every visible process is identified.
-Result<> FrontEndConnection::identify_front_end() {
-  if (device_ != nullptr) return {};
-  if (has_peer_closed(socket_->get())) {
-    return make_error(ErrorCode::kConnectionClosed, "the peer has closed");
+bool FrontEndConnection::try_identify_front_end() {
+  if (sender_pid_ == 0) sender_pid_ = find_unix_sender(socket_->get());
+  const Result<PeerIdentity> identity = inspect_process(sender_pid_);
+  if (identity) {
+    create_device(classify_peer(*identity, {"*"}));
+  } else {
+    receive_timer_->start(kIdentificationRetryDelay);
   }
-  const Result<PeerIdentity> identity = inspect_process(find_unix_sender(socket_->get()));
-  if (!identity) return tl::unexpected(identity.error());
-  create_device(classify_peer(*identity, {"*"}));
-  return {};
+  return identity.has_value();
 }
 
 void FrontEndConnection::create_device(Peer peer) {

@@ -48,7 +48,7 @@ class FrontEndConnection final : public TransferableConnection {
   using Outcome = Result<std::optional<Reply>>;
 
   void receive_messages();
-  Result<> identify_front_end();
+  bool try_identify_front_end();
   void create_device(Peer peer);
   Result<> handle_message(Message message);
   Outcome execute_message(Message& message);
@@ -64,6 +64,7 @@ class FrontEndConnection final : public TransferableConnection {
   const Handlers handlers_;
   std::unique_ptr<AsyncDescriptor> socket_;  // Null once it has closed.
   MessageReader reader_;
+  pid_t sender_pid_ = 0;
   Peer peer_;
   std::optional<Error> refusal_;
   bool is_stopping_ = false;

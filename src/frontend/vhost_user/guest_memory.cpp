@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/seeded_bug.h"
 #include "common/units.h"
 
 namespace buddy::vhost_user {
@@ -108,7 +109,7 @@ bool GuestMemory::write(uint64_t address, ByteSpan bytes) {
 }
 
 void GuestMemory::log_write(Segment segment) {
-  if (!is_logging_ || log_ == nullptr) return;
+  if (!is_logging_ || log_ == nullptr || is_bug_seeded("guest_memory_is_not_logged")) return;
   const std::span<std::byte> log = log_->get_bytes();
   const uint64_t first_page = segment.address / kLogPageBytes;
   const uint64_t page_count =
