@@ -59,3 +59,9 @@ submission, and before each completion.
 
 - The first libvirt guest never booted, and the firmware's limits on request sizes were suspected. It hung in the same place on
   qemu-storage-daemon. The boot sector is loaded over code that TCG has already translated.
+- One migration in about twenty ended with the guest's `id 1 is not a head`, after a replacement of the gateway, so the dirty log was
+  suspected. Comparing the memory of the paused source and destination showed 16 to 85 different pages in each of 26 migrations,
+  half of them with virtio-blk over NBD. With 8 KiB more memory, all 18 were identical, 13 of them with a replacement under way. So
+  QEMU 7.2 loses a TCG guest's own writes at the usual sizes. The guest test now uses the odd size, and compares the memory.
+- The guest test at first passed without the record in the used ring, because a slow guest's requests rarely complete out of order.
+  It now kills the gateway during a stall, while the guest keeps asking for the serial number, and then fails without the record.

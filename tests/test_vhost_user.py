@@ -219,7 +219,7 @@ def test_second_vm_on_a_socket_does_not_take_the_volume(cluster, gateway, scratc
     def start_qemu(name):
         return start_tool("qemu-system-x86_64", "-accel", "tcg", "-nodefaults", "-display", "none",
                           "-qmp", f"unix:{scratch_directory}/{name},server=on,wait=off",
-                          *get_qemu_arguments(path, 16), stderr=subprocess.DEVNULL)
+                          *get_qemu_arguments(path, 16 * KIB), stderr=subprocess.DEVNULL)
 
     path = attach_socket(cluster, gateway.name)
     with start_qemu("first") as first:

@@ -33,9 +33,9 @@ def attach_socket(cluster, gateway_name, *options, name="vm", volume_name="disk"
                             gateway_name, "--transport", "vhost-user", *options)["socket"]
 
 
-def get_qemu_arguments(path, memory_mib, queue_count=1):
-    return ["-m", str(memory_mib), "-machine", "memory-backend=memory",
-            "-object", f"memory-backend-memfd,id=memory,size={memory_mib}M,share=on",
+def get_qemu_arguments(path, memory_kib, queue_count=1):
+    return ["-m", f"{memory_kib}K", "-machine", "memory-backend=memory",
+            "-object", f"memory-backend-memfd,id=memory,size={memory_kib}K,share=on",
             "-chardev", f"socket,id=disk,path={path},reconnect=1",
             "-device", f"vhost-user-blk-pci,chardev=disk,num-queues={queue_count}"]
 

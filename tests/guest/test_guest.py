@@ -16,6 +16,8 @@ from upgrades import count_log_lines, rotate_keys_during_kills, upgrade_during_k
 from verified_load import start_client_programs
 
 OUTAGE_SECONDS = 20
+# With a multiple of 256 KiB, QEMU 7.2's migration loses some of a TCG guest's own writes to memory.
+MEMORY_KIB = 256 * 1024 + 8
 ROOT_PARTITION_OFFSET = 64 * MIB
 LIBVIRT_DOMAIN = """
 <domain type='qemu'>
@@ -129,8 +131,9 @@ def start_guest(socket, directory, name, *arguments):
     console_path = directory / f"{name}.log"
     monitor_path = directory / f"{name}.qmp"
     with console_path.open("w") as console, start_tool(
-            "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-display", "none", "-nic", "none",
-            "-qmp", f"unix:{monitor_path},server=on,wait=off", "-serial", "stdio", "-no-reboot",
+            "qemu-system-x86_64", "-accel", "tcg", "-m", f"{MEMORY_KIB}K", "-display", "none",
+            "-nic", "none", "-qmp", f"unix:{monitor_path},server=on,wait=off",
+            "-serial", "stdio", "-no-reboot",
             "-blockdev", f"{get_reconnecting_options(socket, 'guest')},node-name=disk",
             "-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report", *arguments,
             stdin=subprocess.PIPE, stdout=console) as qemu:

@@ -5,6 +5,7 @@ import random
 import re
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -12,7 +13,7 @@ from gateways import Gateway, get_gateway_name
 from harness import GIB, MIB, connect_uri, wait_until
 from nbd_tools import run_tool, start_tool
 from qemu_monitor import QemuMonitor
-from test_guest import (Guest, check_file_system, guest_cluster,  # noqa: F401
+from test_guest import (MEMORY_KIB, Guest, check_file_system, guest_cluster,  # noqa: F401
                         inject_zone_outages, list_primary_zone, restart_gateway, virsh)
 from vhost_user import attach_socket, get_qemu_arguments
 
@@ -71,6 +72,19 @@ class BlockGuest:
         print(f"{description}: {time.monotonic() - start_time:.1f} s,",
               sum(map(int, counts.values())), "requests so far")
 
+    def read_memory(self):
+        (path,) = (path for path in Path(f"/proc/{self.process.pid}/fd").iterdir()
+                   if "memory-backend" in str(path.readlink()))
+        return path.read_bytes()
+
+    def resume_after_migration(self, source):
+        wait_until(lambda: self.monitor.execute("query-status")["status"] == "paused",
+                   "the destination has the guest")
+        is_complete = self.read_memory() == source.read_memory()
+        assert is_complete, "the migration has lost a write to the guest's memory"
+        source.process.kill()
+        self.monitor.execute("cont")
+
     def limit_migration(self, bytes_per_second):
         self.monitor.execute("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
 
@@ -102,11 +116,21 @@ def start_guest(block_cluster, image_directory, exit_stack):
             "qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-nodefaults", "-display", "none",
             "-no-reboot", "-kernel", image_directory / "vmlinuz", "-append", "console=ttyS0 quiet",
             "-initrd", image_directory / "block_initrd", "-serial", f"file:{path}",
-            "-qmp", f"unix:{path}.qmp,server=on,wait=off", *get_qemu_arguments(socket, 256, 2),
-            *["-incoming", f"unix:{path}.migration"] * is_incoming))
+            "-qmp", f"unix:{path}.qmp,server=on,wait=off",
+            *get_qemu_arguments(socket, MEMORY_KIB, queue_count=2),
+            *["-S", "-incoming", f"unix:{path}.migration"] * is_incoming))
         return BlockGuest(process, path)
 
     return start
+
+
+def kill_during_stall(cluster, gateway):
+    """The guest then has requests in flight that later ones have overtaken."""
+    members = [cluster.get_volume("guest")[role] for role in ("primary", "buddy")]
+    cluster.pause(*members)
+    time.sleep(1)
+    cluster.kill(gateway)
+    cluster.resume(*members)
 
 
 def test_guest_survives_killed_gateways_restarts_outages_and_a_resize(block_cluster, start_guest):
@@ -119,6 +143,11 @@ def test_guest_survives_killed_gateways_restarts_outages_and_a_resize(block_clus
         stop_gateway(gateway)
         cluster.start(gateway)
         guest.wait_for_progress(f"{stop_gateway.__name__} of the gateway")
+
+    kill_during_stall(cluster, gateway)
+    cluster.start(gateway)
+    guest.wait_for_progress("kill of the gateway during a stall")
+    cluster.wait_until_healthy()
 
     log_path = next(cluster.directory.rglob(f"{gateway}.log"))
     open_count = log_path.read_text().count("export_opened")
@@ -173,7 +202,7 @@ def test_guest_survives_live_migrations(block_cluster, start_guest):
             destination = start_guest(gateway_name, "--migrate-from", source_name, name=name,
                                       is_incoming=True)
             if fault == "dead source":
-                cluster.kill(source_gateway)
+                kill_during_stall(cluster, source_gateway)
             if fault in ("replaced source", "killed source"):
                 guest.start_migration(destination, 4 * MIB)
                 guest.wait_for_progress("start of the migration")
@@ -191,11 +220,12 @@ def test_guest_survives_live_migrations(block_cluster, start_guest):
             guest.wait_for_migration("completed")
             print("QEMU's downtime in ms:", guest.monitor.execute("query-migrate")["downtime"])
             assert guest.list_faults() == []
-            guest.process.kill()
+            destination.resume_after_migration(guest)
             guest = destination
             guest.wait_for_progress(f"migration, fault: {fault}")
             if fault == "dead source":
                 cluster.start(source_gateway)
+                cluster.wait_until_healthy()
             cluster.run("volume", "detach", "guest", source_name)
             if outage:
                 (cluster.resume if outage == cluster.pause else cluster.start)(*zone)
