@@ -85,11 +85,7 @@ void CellCalls::fail_call(Error error, AdminCallback callback) {
 
 // With a wrong or outdated file, a part of the cluster would pass for all of it.
 Result<> CellCalls::check_session(CellId cell, const ControllerConnection& connection) {
-  if (connection.get_cell() != cell) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the configuration file lists the controllers of cell {} for cell {}",
-                      connection.get_cell(), cell);
-  }
+  RETURN_IF_ERROR(check_listed_cell(cell, connection.get_cell()));
   for (const CellId known_cell : list_cluster_cells(options_.cells, connection.get_cell_count())) {
     if (!options_.cells.contains(known_cell))
       return tl::unexpected(make_unlisted_cell_error(known_cell));

@@ -57,7 +57,7 @@ Result<RouteDirectory*> CellRoutes::use_cell(CellId cell) {
     if (!addresses) return tl::unexpected(addresses.error());
     ClientOptions options = options_;
     options.controller_addresses = *addresses;
-    cells_[cell].directory = std::make_unique<RouteDirectory>(runtime_, options, handlers_);
+    cells_[cell].directory = std::make_unique<RouteDirectory>(runtime_, options, handlers_, cell);
     if (!close_timer_->is_started()) close_timer_->start(kIdleTimeout);
   }
   Cell& entry = cells_.at(cell);

@@ -18,6 +18,8 @@ class CellRoutesTest : public testing::Test {
  protected:
   CellRoutesTest() {
     root.cell_count = 3;
+    first.cell = kFirstCell;
+    second.cell = kSecondCell;
     add_volume(root, kRootCell, "a");
     add_volume(first, kFirstCell, "b");
     add_volume(second, kSecondCell, "c");
@@ -71,6 +73,11 @@ class CellRoutesTest : public testing::Test {
   std::vector<CellId> routed_cells;
   Duration lookup_duration{};
 };
+
+TEST_F(CellRoutesTest, FileWithExchangedCellsDeniesNoName) {
+  open_routes({{kRootCell, {"root:1"}}, {kFirstCell, {"second:1"}}, {kSecondCell, {"first:1"}}});
+  EXPECT_THAT(look_up("b").error().message, HasSubstr("controllers of cell 2 for cell 1"));
+}
 
 TEST_F(CellRoutesTest, ConnectsOnlyToTheCellThatTheRootNames) {
   EXPECT_EQ(look_up("a").value(), kRootCell);

@@ -29,8 +29,10 @@ Error make_unknown_volume_error(const std::string& name) {
   return {ErrorCode::kNotFound, fmt::format("volume '{}' does not exist", name)};
 }
 
-RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers)
+RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers,
+                               CellId cell)
     : runtime_(runtime),
+      expected_cell_(options.cells.empty() ? std::nullopt : std::optional(cell)),
       credential_(options.credential),
       zone_(options.zone),
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
@@ -164,16 +166,17 @@ void RouteDirectory::start_session() {
   send_timer_->start(Duration::zero());
 }
 
-bool RouteDirectory::accept_cluster(const proto::RouteUpdate& update) {
+Result<> RouteDirectory::accept_cluster(const proto::RouteUpdate& update) {
   if (!cluster_id_ || subscriptions_.empty()) cluster_id_ = update.cluster_id();
-  return cluster_id_ == update.cluster_id();
-}
-
-void RouteDirectory::refuse_answers(const proto::RouteUpdate& update) {
-  const auto error = make_error(
+  if (cluster_id_ == update.cluster_id()) return {};
+  return make_error(
       ErrorCode::kFailedPrecondition,
       "the controllers lead another cluster than that of this client's open volumes: restore "
       "the control plane, or restart this client or gateway");
+}
+
+void RouteDirectory::refuse_answers(const proto::RouteUpdate& update, const Error& reason) {
+  const auto error = tl::unexpected(reason);
   for (const proto::Route& route : update.routes()) {
     if (!route.name().empty()) handle_answer(route.name(), error);
   }
@@ -210,7 +213,12 @@ void RouteDirectory::handle_frame(Frame& frame) {
   }
   // A session sends each address once, and disk identifiers are unique across clusters.
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
-  if (!accept_cluster(update)) return refuse_answers(update);
+  // Another cell would deny the names of the expected one.
+  const CellId cell = connection_->get_cell();
+  const Result<> result = check_listed_cell(expected_cell_.value_or(cell), cell).and_then([&] {
+    return accept_cluster(update);
+  });
+  if (!result) return refuse_answers(update, result.error());
   for (proto::Route& route : *update.mutable_routes()) {
     route.set_cluster_id(update.cluster_id());
     handle_route(route);

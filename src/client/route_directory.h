@@ -36,7 +36,9 @@ class RouteDirectory {
   using Answer = std::variant<proto::Route, Referral>;
   using AnswerCallback = std::function<void(Result<Answer>)>;
 
-  RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers);
+  // Unless options.cells is empty, it accepts answers only from a leader of `cell`.
+  RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers,
+                 CellId cell = kRootCell);
 
   void look_up(const std::string& name, AnswerCallback callback);
   void list_names(ListCallback callback);
@@ -72,9 +74,9 @@ class RouteDirectory {
   void start_session();
   // Whether `update` is from the cluster of the subscribed volumes. Without any, its cluster is
   // adopted.
-  bool accept_cluster(const proto::RouteUpdate& update);
+  Result<> accept_cluster(const proto::RouteUpdate& update);
   // Fails the lookups and the listing that another cluster has answered.
-  void refuse_answers(const proto::RouteUpdate& update);
+  void refuse_answers(const proto::RouteUpdate& update, const Error& reason);
   void handle_frame(Frame& frame);
   void handle_socket_request(const Frame& frame);
   void handle_standby_frame(Frame& frame);
@@ -90,6 +92,7 @@ class RouteDirectory {
   Error make_lookup_error() const;
 
   Runtime& runtime_;
+  const std::optional<CellId> expected_cell_;
   const Credential credential_;
   const std::string zone_;
   const Duration timeout_;

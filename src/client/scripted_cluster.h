@@ -80,6 +80,7 @@ class ScriptedController final : public ScriptedEndpoint {
 
   std::map<std::string, proto::Route> routes;
   std::map<std::string, proto::NameReferral> referrals;
+  CellId cell = kRootCell;
   uint32_t cell_count = 0;
   std::map<int, std::string> moved_disks;
   std::vector<proto::RouteRequest> requests;
@@ -89,6 +90,7 @@ class ScriptedController final : public ScriptedEndpoint {
     proto::Leadership leadership;
     leadership.set_is_leader(true);
     leadership.set_term(1);
+    leadership.set_cell(to_integer(cell));
     leadership.set_cell_count(cell_count);
     channel.send_message(FrameType::kLeadership, leadership);
     timer_->start(1s);

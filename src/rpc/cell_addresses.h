@@ -33,6 +33,14 @@ inline Error make_unlisted_cell_error(CellId cell) {
                       cell)};
 }
 
+// `leader_cell` is the one that the controllers listed for `listed_cell` have announced.
+inline Result<> check_listed_cell(CellId listed_cell, CellId leader_cell) {
+  if (listed_cell == leader_cell) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the configuration file lists the controllers of cell {} for cell {}",
+                    leader_cell, listed_cell);
+}
+
 inline Result<std::vector<std::string>> find_controllers(const CellAddresses& addresses,
                                                          CellId cell) {
   const auto listed = addresses.find(cell);
