@@ -162,6 +162,8 @@ def test_all_cells_are_restored_after_a_name_has_moved(cluster, scratch_director
         for cell in (1, 0):
             confirm_restore(cluster, "--cell", cell)
     wait_until(lambda: has_finding(cluster, "ambiguous_name"), "both cells claim the name")
+    for command in (["show"], ["delete", "--force"]):
+        assert "--cell" in cluster.run_failing("volume", *command, "moved")
     cluster.run("control", "confirm-names", "moved", "--cell", 0)
     wait_until(lambda: any(volume["name"].startswith("superseded-")
                            for volume in cluster.run_json("volume", "list")),

@@ -159,6 +159,8 @@ void ClusterAdmin::locate_volume(const std::string& name, const CallTimeouts& ti
   query.mutable_locate_volumes()->add_names(name);
   const CallTimeouts root_timeouts = limit_timeouts(timeouts, kRootTimeout, kRootTimeout);
   cells_.call_cell(kRootCell, query, root_timeouts, [=, this](const auto& reply) {
+    if (!reply && reply.error().code == ErrorCode::kAlreadyExists)
+      return callback(tl::unexpected(reply.error()));
     const bool has_entry = reply && !reply->referrals().referrals().empty();
     if (has_entry && reply->referrals().referrals(0).has_cell())
       return callback(CellId{reply->referrals().referrals(0).cell()});

@@ -333,7 +333,10 @@ Result<> QueryService::locate_volumes(const proto::LocateVolumes& request,
   for (const std::string& name : request.names()) {
     const Result<std::optional<CellId>> cell = locate_name(state_.directory, name);
     if (!cell && cell.error().code == ErrorCode::kNotFound) continue;
-    RETURN_IF_ERROR(cell);
+    if (!cell) {
+      return make_error(ErrorCode::kAlreadyExists, "{}, and select one with --cell",
+                        cell.error().message);
+    }
     set_referral(*list.add_referrals(), name, *cell);
   }
   return {};
