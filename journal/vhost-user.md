@@ -55,6 +55,34 @@ Requiring `F_SEAL_SHRINK` would refuse `memory-backend-file`, and a hugetlbfs pa
 instead replaces the mapping with zeros and sets a flag. The flag is checked between the copy of a payload and its
 submission, and before each completion.
 
+## Speed against NBD
+
+The release build of `f1f6d842`, with `buddy bench` as the guest on both protocols, three servers on one virtual disk and a volume of
+1 GiB. The whole cluster and the bench shared 4 cores of a virtual machine at a load average of 70, so only the ratios mean anything,
+and most ranges overlap. These are medians and ranges of three alternating runs of `benchmarks/run vhost_user` and `bench_nbd`, with
+`--seconds 2 --sustained-seconds 2 --size-gib 1`. Every read was verified.
+
+| job | vhost-user-blk | NBD | gateway CPU per request in us, vhost-user-blk; NBD |
+| --- | --- | --- | --- |
+| Paced 4 KiB writes, p50 ms | 0.58 (0.51-0.86) | 0.64 (0.64-0.70) | 66; 68 |
+| 4 KiB write, depth 1, p50 ms | 0.30 (0.27-0.45) | 0.42 (0.38-0.46) | 79; 81 |
+| 4 KiB writes/s, depth 128 | 29,100 (22,400-29,500) | 30,900 (23,100-31,900) | 7.8; 8.3 |
+| The same, skewed | 29,500 (26,300-31,300) | 24,200 (22,400-27,900) | 7.5; 8.8 |
+| 4 KiB read, depth 1, p50 ms | 0.14 (0.10-0.15) | 0.13 (0.13-0.15) | 58; 66 |
+| 4 KiB reads/s, depth 128 | 34,000 (27,800-35,900) | 36,800 (35,900-45,500) | 12.7; 7.6 |
+| 1 MiB writes, MiB/s | 452 (337-468) | 399 (324-414) | 647; 609 |
+| 1 MiB reads, MiB/s | 1,052 (756-1,138) | 777 (761-895) | 412; 467 |
+| The same after random writes | 619 (569-729) | 620 (565-664) | 503; 513 |
+| Mixed sizes, depth 1, requests/s | 1,293 (798-1,342) | 952 (852-1,172) | 67; 65 |
+| Mixed sizes, depth 32, MiB/s | 191 (117-194) | 184 (133-210) | 26; 29 |
+
+So the protocol changes little in the cluster. The work that it saves is that of QEMU's NBD client, which this comparison lacks.
+
+Small reads at depth 128 were slower, also on tmpfs: 36,800 against 47,700 per second, at 12.5 against 6.8 us in the gateway. The copy
+into the guest's memory was 23% of the gateway's profile. With NBD, the client pays for those cache misses. Neither `rep movsb` for that
+copy nor another spacing of the bench's buffers changed it. A spot check with an `-O1` build of `51fda905` on tmpfs showed no such gap:
+52,000 to 59,000 per second at 5.3 to 6.0 us in four runs, against 56,800 at 4.9 us in one. The cause of that change was not isolated.
+
 ## Wrong guesses
 
 - The first libvirt guest never booted, and the firmware's limits on request sizes were suspected. It hung in the same place on
