@@ -1,12 +1,14 @@
 """A name means other data after a deletion or a rollback. Its earlier readers never see that."""
 
 import contextlib
+import time
 
 import nbd
 import pytest
 
 from gateways import Gateway
-from harness import SECTOR, connect_uri
+from harness import SECTOR, connect_uri, wait_until
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import get_refusal, run_tool, start_qemu, start_qemu_io, try_write
 from proxies import start_proxy
 from raw_nbd import RawClient
@@ -182,6 +184,19 @@ def test_gateway_without_markers_refuses_the_guest_of_a_deleted_volume(cluster, 
     assert not guest.write(0xaa)
     assert try_write(gateway.get_uri("disk"), 0x22) == (not is_relayed)
     assert try_write(gateway.get_uri(gateway.attach_volume()), 0x33)
+
+
+@shared_cluster
+@known_bug("the exit of a deleted volume's guest does not reach the name's next volume")
+def test_guest_that_exits_before_the_next_creation_leaves_no_fenced_entry(cluster, gateway):
+    with start_qemu(gateway) as guest:
+        assert guest.write(0x11)
+        cluster.run("volume", "delete", "disk", "--force")
+    time.sleep(1)  # The gateway handles the exit before the creation.
+    cluster.create_volume("disk")
+    assert try_write(cluster.get_uri("disk"), 0x22)
+    with check_known_bug():
+        wait_until(lambda: cluster.get_roles("disk") == [], "the table is empty", 3)
 
 
 def test_deletion_of_an_unavailable_volume_locks_its_name(cluster, gateway):
