@@ -40,6 +40,7 @@ JOBS = (
     Job("write_1m", 100, "1M", 16, ("mib_s",)),
     Job("read_1m", 0, "1M", 16, ("mib_s",)),
     Job("read_qd1", 0, "4k", 1, LATENCY),
+    Job("read_qd32", 0, "4k", 32, ("iops",)),
     Job("read_qd128", 0, "4k", 128, ("iops",)),
     PACED,
     Job("write_qd1", 100, "4k", 1, LATENCY),
@@ -62,11 +63,9 @@ def run_nbd_job(uri: str, job: Job, seconds: float) -> Figures:
         options += [f"--bssplit={MIXED_SIZES}", "--blockalign=4k"]
     if job.is_skewed:
         options.append("--random_distribution=zipf:0.99")
+    # With verification, fio ends a sequential read after one pass all the same.
     if job is not PREFILL:
         options += get_time_limit(seconds)
-    # With verification, fio ends a sequential read after one pass even if it is time-based.
-    if pattern == "read":
-        options[-2] = "--loops=1000"
     return run_fio(uri, pattern, job.block_size or "4k", job.depth, *options)
 
 

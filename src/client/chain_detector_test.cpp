@@ -39,13 +39,17 @@ TEST_F(ChainDetectorTest, ChainOutlastsOneSlowRequest) {
   EXPECT_EQ(send_requests(1, 50us), 1);
 }
 
+TEST_F(ChainDetectorTest, FindsAChainOfGroups) {
+  EXPECT_GT(send_requests(1000, 400us, 2ms, /*depth=*/32), 32 * 900);
+}
+
 TEST_F(ChainDetectorTest, IgnoresAShortBurst) {
   send_requests(1000, 1300us);
   EXPECT_EQ(send_requests(30, 50us), 0);
 }
 
 TEST_F(ChainDetectorTest, IgnoresDeepSlowAndLargeRequests) {
-  EXPECT_EQ(send_requests(1000, 50us, 500us, /*depth=*/32), 0);
+  EXPECT_EQ(send_requests(1000, 50us, 500us, /*depth=*/128), 0);
   EXPECT_EQ(send_requests(1000, 50us, 2ms), 0);
   EXPECT_EQ(send_requests(1000, 50us, 500us, /*depth=*/1, kMiB), 0);
 }
