@@ -102,3 +102,16 @@ and a buddy of the previous version closes the link on the new frame.
 
 Not built: the buddy could delay its answer to the primary until the next heartbeat, which removes the
 fifth frame on a busy volume. A read of a block just written would then pay a round trip between zones.
+
+## A volume without a copy in its client's zone
+
+A gateway's `zone` moves the primary there only if one member is in that zone. With three zones and no `volume create --zone`, a third of the volumes have none.
+`HopCountTest` still gives 2.15 ms for them, against 1.25 ms. Nothing below was built, and the last two latencies are computed.
+
+| option | write | cost |
+| --- | --- | --- |
+| The direct acknowledgement | 1.65 ms | As above. Reads still take 2 ms, with their confirmation |
+| The client sends to both members | 1.15 ms | The members no longer get one order from the primary, so merges of partial blocks, snapshots and fences need a new protocol. The client sends twice the bytes |
+| Move one copy to the gateway's zone | 1.25 ms | One full copy within the budget, again after each migration to the third zone |
+
+The last one needs no new protocol, and also halves the latency of reads. It is the one to build, as a preference of the rebalancer.

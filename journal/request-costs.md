@@ -50,3 +50,60 @@ The remaining figures are shares of `perf` samples on tmpfs at depth 128, on a l
   Debian's libxxhash 0.8.1 returns from its AVX-512 code without `vzeroupper`.
 
 ## Polling
+
+Each loop used to infer a chain of dependent requests from its own waits: under 500 us, on a stream to which it had just sent, and with few bytes.
+That failed in three ways.
+
+- A write with its record took about 500 us, so the gateway often slept. Its CPU time per write was 100 to 200 us instead of 400.
+- A buddy polled for the confirmations of reads at any depth and size. That was most of the rise from 14 to 22 us per read.
+- Mixed sizes at depth 1 exceeded the limit on bytes.
+
+| variant | result |
+| --- | --- |
+| A limit of 800 us (`011c9322`) | Write p50 0.49 instead of 0.50 ms, and 28 instead of 22 us per read at depth 128. Replaced |
+| Five times the limit on bytes | Mixed sizes at depth 1: 1,780 instead of 1,460 requests/s. It would poll for more deep queues too |
+| **The client detects the chain, and marks its requests** | Chosen. Only it knows the depth, and whether a request has waited for a reply |
+
+The first version of that stopped at depth 8. A wrong guess: that deeper queues gain nothing. Without polling, 32 requests travel as one group, and each stage
+waits for the previous one. Polling forwards the first request before the last has arrived. These are medians of six samples.
+
+| job | not polling | polling | CPU time per request, us |
+| --- | --- | --- | --- |
+| Writes/s at depth 8 | 6,700 | 9,200 | 134; 286 |
+| Reads/s at depth 32 | 25,000 | 48,600 | 41; 60 |
+| Writes/s at depth 32 | 17,500 | 24,300 | 61; 119 |
+| Mixed sizes at depth 32, MiB/s | 356 | 400 | 150; 224 |
+| Reads/s at depth 128 | 66,900 | 71,600 | 28; 41 |
+| Writes/s at depth 128 | 49,300 | 56,400 | 40; 52 |
+
+So chains have a depth of up to 64. Beyond it, the gain is within the noise, and costs 30 to 50% more CPU time.
+
+## Not taken
+
+| variant | result |
+| --- | --- |
+| One batch in flight while it has 8 mutations (`a6b35f24`) | Writes/s at depth 128 on an aged volume: 39,000 against 42,000. Mixed sizes 318 against 224 MiB/s, with samples from 58 to 360 |
+| The same for 8 data blocks | 51,000 against 49,000 writes/s, with 12% less CPU time in the servers. Mixed sizes 343 against 356 MiB/s, 1 MiB writes 876 against 795, depth 8 8,200 against 9,200. No clear gain, and a light volume would wait longer on a parallel disk |
+| No record for a batch that completes no write | Written, but pointless: the client's parts have 256 KiB, so nearly every batch completes one |
+| The record before its batch in the submission | Write p50 0.47 against 0.49 ms: noise |
+| A third, empty request, so that the kernel submits both writes at once | No gain for writes, and 10% slower reads |
+| Larger allocations during a burst (`2da210d8`) | 99 to 132 instead of 423 calls of `fallocate` per GiB. One seed of `OverwritesAtFullSpeedWaitForTheCleaner` then failed. The cause was not isolated, and the gain in speed not measured |
+| Aligned receive buffers for 4 KiB | Not built. The copy for alignment is about 3% of a server's samples, and keeps a batch physically contiguous |
+| Another `malloc` | Not tried. The controller's prefaulted heap relies on that of glibc |
+| Less work in the read barrier | It has no samples with one writer |
+
+Filling a small store remains slower than in 0.1.0. Per GiB, it takes 4,600 durable writes instead of 2,100, 58 checkpoints instead of 21, and twice the allocations.
+
+## Other patterns
+
+One run of 1.2 s each on tmpfs, before these changes, looked for cliffs by the servers' CPU time per request. A plain 4 KiB request at depth 128 took 20 to 28 us.
+
+| pattern | us |
+| --- | --- |
+| Trims of 4 KiB; 32 writes to one block | 12; 16 |
+| Random writes to a thin 500 GiB volume | 34 |
+| Sequential writes of 512 bytes at depth 32 | 38 |
+| A clone's reads; writes | 41; 38 |
+| 4 KiB writes at any sector, which read two blocks each; the same on a clone | 63; 106 |
+
+The worst was defragmentation: a read at depth 1 took 0.42 ms instead of 0.1 beside it, with 12 device reads per request.
