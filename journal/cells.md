@@ -305,6 +305,10 @@ found that. With 3 faults and 3 creations, `models/cell_names.pml` passes with 6
 Two further faults were found by reading. A new cell would have started with its release's newest version, and the root would have adopted it without a finalization.
 And a client could make a restore continue at term 2^30, although an epoch has 24 bits for the term.
 
+At first, the name of a deleted volume stayed in its cell while its clients might return, since only that cell had their table. A clone of another cell's template could then never
+take the name, and the removal of a cell freed names without any table, so a guest wrote to the next volume. The table now moves with the name. The root as its only owner would have been
+shorter, but a restore of the root would have lost it, against rule 2. Passing only a lock would have made every re-provisioning across cells need `volume unlock`.
+
 With real processes, `volume create` of one volume took 33 ms in a cluster of one cell and 51 ms in the second of two cells. `volume delete` took 36 and 52 ms, and 10,000 volumes
 took 0.54 and 0.65 s. These are medians of 30 commands, or one command, in a single run of a build with `-O1` on 4 cores of a machine with a load of 90.
 

@@ -27,6 +27,7 @@ Result<> NameChecker::check_names() const {
     const ClusterState& state = cell->get_state();
     const CellId id = cell->get_options().cell;
     const auto record = directory.cells.find(id);
+    if (record != directory.cells.end() && record->second.is_removed) continue;
     const bool is_listed = has_served_log(*cells_.front()) && record != directory.cells.end() &&
                            record->second.has_listed_names;
     for (const auto& [name, volume] : state.volume_ids) {
@@ -49,12 +50,18 @@ Result<> NameChecker::check_directory_is_exact() const {
   for (const auto& [key, status] : directory.names) {
     const auto& [name, cell] = key;
     const ClusterState& state = cells_.at(to_integer(cell))->get_state();
-    if (!state.volume_ids.contains(name) && !state.former_clients.contains(name) &&
-        !parse_substitute_name(name) && std::ranges::count(state.rack_names, name) == 0) {
+    if (!state.volume_ids.contains(name) && !parse_substitute_name(name) &&
+        std::ranges::count(state.rack_names, name) == 0) {
       return make_violation("convergence: the directory keeps {} for cell {}", name, cell);
     }
   }
   for (Deployment* cell : cells_) {
+    for (const auto& [name, table] : cell->get_state().former_clients) {
+      if (!directory.former_clients.contains({name, cell->get_options().cell}) &&
+          !cell->get_state().volume_ids.contains(name)) {
+        return make_violation("convergence: the root lacks the former clients of {}", name);
+      }
+    }
     for (const auto& [name, volume] : cell->get_state().volume_ids) {
       if (!is_name_confirmed(cell->get_state(), name))
         return make_violation("convergence: the name {} stays unconfirmed", name);

@@ -28,6 +28,8 @@ class ReportSource {
   virtual void fill_report(proto::CellReport& report) = 0;
   // Returns whether it has queued log entries.
   virtual bool handle_answer(const proto::CellReport& report, const proto::CellAnswer& answer) = 0;
+  // The entries of all sources for the last answer, if any, are applied.
+  virtual void handle_applied_answer() {}
 };
 
 // One subject of the exchange, in the root.
@@ -42,7 +44,7 @@ class ReportHandler {
 inline size_t count_names(const proto::CellReport& report) {
   return report.page().names().size() + report.released_names().size() +
          report.confirmed_names().size() + report.tentative_names().size() +
-         report.requested_names().size();
+         report.requested_names().size() + report.inherited_names().size();
 }
 
 // Whether a command may be waiting for the answer to `report`.

@@ -1,5 +1,6 @@
 #include "control/cells/cell_registry.h"
 
+#include "attachment/attachment_rules.h"
 #include "common/log.h"
 #include "common/name_list.h"
 #include "common/seeded_bug.h"
@@ -102,6 +103,8 @@ size_t CellRegistry::process_report(Cell& cell) {
   report.clear_confirmed_names();
   report.clear_tentative_names();
   report.clear_requested_names();
+  report.clear_former_clients();
+  report.clear_inherited_names();
   // A copy, because clearing keeps the memory of the names.
   cell.last_report = proto::CellReport(report);
   cell.report_time = context_.runtime.get_time();
@@ -156,6 +159,8 @@ Result<> CellRegistry::remove_cell(CellId cell, proto::LogEntry entry) {
   }
   log_event(LogLevel::kWarning, "cell_removed", "cell={}", cell);
   *entry.mutable_put_cell() = encode_cell(cell, {.is_removed = true});
+  // The guests of its volumes may still run.
+  entry.mutable_put_cell()->set_inherited_table(make_locked_table());
   context_.queue.add_entry(std::move(entry));
   finish_change_when_applied();
   return {};

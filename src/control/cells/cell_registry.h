@@ -23,7 +23,7 @@ class CellRegistry {
                std::vector<ReportHandler*> handlers);
 
   void handle_report(ConnectionId connection, proto::CellReport report);
-  // Queues `entry` with the removal. The cell's names become free.
+  // Queues `entry` with the removal. The cell's names become free, and locked.
   Result<> remove_cell(CellId cell, proto::LogEntry entry);
 
   // The last report without its names, or null if the cell has not reported recently.

@@ -26,11 +26,13 @@ CellServices::CellServices(LeaderContext& context, const ControllerOptions& opti
                         .describe_failure = [this] { return link_.describe_failure(); }}),
       follower_(context, std::move(describe_cell)),
       share_follower_(context, std::move(measure_zone_use)),
-      link_(context, options, log_verifier, {&claims_, &follower_, &share_follower_}),
+      link_(context, options, log_verifier,
+            {&claims_, &former_clients_, &follower_, &share_follower_}),
       share_publisher_(context, count_cells(context.state, options.cell_count)) {
   if (context.state.get_cell() != kRootCell) return;
-  registry_.emplace(context, count_cells(context.state, options.cell_count), log_verifier,
-                    std::vector<ReportHandler*>{&directory_, &publisher_, &share_publisher_});
+  registry_.emplace(
+      context, count_cells(context.state, options.cell_count), log_verifier,
+      std::vector<ReportHandler*>{&mirror_, &directory_, &publisher_, &share_publisher_});
 }
 
 Result<> CellServices::add_other_cells(proto::UpgradeStatus& upgrade) const {

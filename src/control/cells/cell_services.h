@@ -5,6 +5,7 @@
 
 #include "control/cells/budget_shares.h"
 #include "control/cells/cell_registry.h"
+#include "control/cells/former_clients.h"
 #include "control/cells/name_claims.h"
 #include "control/cells/name_directory.h"
 #include "control/cells/root_link.h"
@@ -32,10 +33,12 @@ class CellServices {
  private:
   LeaderContext& context_;
   NameClaims claims_;
+  FormerClientsFollower former_clients_{context_};
   SettingsFollower follower_;
   ShareFollower share_follower_;
   RootLink link_;
 
+  FormerClientsMirror mirror_{context_};
   NameDirectory directory_{context_};
   SettingsPublisher publisher_{context_};
   SharePublisher share_publisher_;

@@ -57,7 +57,7 @@ void NameClaims::begin_claim(uint64_t id, std::vector<std::string> names) {
 
 bool NameClaims::is_pending(uint64_t id) const {
   const Claim& claim = claims_.at(id);
-  return !claim.outcome && context_.runtime.get_time() < claim.deadline;
+  return claim.outcome ? are_former_clients_queued_ : context_.runtime.get_time() < claim.deadline;
 }
 
 Result<> NameClaims::check_granted(uint64_t id, const std::string& name) const {
@@ -119,8 +119,7 @@ NameStatus NameClaims::get_status(const std::string& name) const {
   if (const auto entry = state.volume_ids.find(name); entry != state.volume_ids.end())
     return is_name_tentative(state, entry->second, name) ? NameStatus::kTentative
                                                          : NameStatus::kHeld;
-  // The name's next volume must be in this cell, unless a restore has brought the record back.
-  return state.former_clients.contains(name) ? NameStatus::kTentative : NameStatus::kUnused;
+  return NameStatus::kUnused;
 }
 
 void NameClaims::add_changed_name(const std::string& name) {
@@ -157,7 +156,7 @@ void NameClaims::fill_page(proto::CellReport& report) const {
   };
   const auto get_key = [](const auto& entry) { return entry.first; };
   add_names(state.volume_ids, get_key);
-  add_names(state.former_clients, get_key);
+  add_names(state.former_clients, get_key);  // The report also has those.
   add_names(std::set(state.rack_names.begin(), state.rack_names.end()), std::identity());
   if (!is_bug_seeded("granted_name_is_not_listed"))
     add_names(std::set(granted_names_.begin(), granted_names_.end()), std::identity());
@@ -170,6 +169,10 @@ void NameClaims::fill_page(proto::CellReport& report) const {
     if (status == NameStatus::kHeld) page.add_names(name);
     if (status == NameStatus::kTentative) report.add_tentative_names(name);
   }
+}
+
+void NameClaims::handle_applied_answer() {
+  are_former_clients_queued_ = false;
 }
 
 void NameClaims::fill_report(proto::CellReport& report) {
@@ -199,7 +202,8 @@ void NameClaims::fill_report(proto::CellReport& report) {
   }
 
   for (auto& [id, claim] : claims_) {
-    if (!is_pending(id) || report.requested_names_size() >= kNamesPerReport) continue;
+    if (claim.outcome || !is_pending(id) || report.requested_names_size() >= kNamesPerReport)
+      continue;
     claim.report_epoch = report.epoch();
     report.mutable_requested_names()->Add(claim.names.begin(), claim.names.end());
   }
@@ -216,11 +220,14 @@ bool NameClaims::handle_answer(const proto::CellReport& report, const proto::Cel
     ambiguous_names_.erase(name);
   }
   decide_claims(report, answer);
+  are_former_clients_queued_ = !answer.former_clients().empty();
   const bool has_queued = decide_tentative_names(report, answer);
   // Otherwise the next report follows at once.
   if (!has_queued) finish_waiters(report.tentative_names().empty() ? report.epoch() : 0);
 
-  const auto is_requestable = [this](const auto& entry) { return is_pending(entry.first); };
+  const auto is_requestable = [this](const auto& entry) {
+    return !entry.second.outcome && is_pending(entry.first);
+  };
   // This cell's last page may have completed the directory.
   const bool may_be_decided = undecided_reason_.empty() || report.has_page();
   if (!context_.state.is_restore_unconfirmed &&
@@ -293,16 +300,15 @@ bool NameClaims::decide_tentative_names(const proto::CellReport& report,
 
 void NameClaims::add_findings(proto::ClusterStatus& status) const {
   std::vector<std::string> names;
-  for (const auto& [name, cell] : ambiguous_names_) {
-    if (context_.state.volume_ids.contains(name))
-      names.push_back(fmt::format("'{}' (cell {})", name, cell));
-  }
+  for (const auto& [name, cell] : ambiguous_names_)
+    names.push_back(fmt::format("'{}' (cell {})", name, cell));
   if (names.empty()) return;
-  add_finding(status, proto::VERDICT_CRITICAL, "ambiguous_name",
-              fmt::format("cell {} and another restored cell both have a volume named {}: run "
-                          "`buddy control confirm-names NAME --cell N` for the cell with the later "
-                          "volume",
-                          context_.state.get_cell(), format_names(names, kMaxListedNameCount)));
+  add_finding(
+      status, proto::VERDICT_CRITICAL, "ambiguous_name",
+      fmt::format(
+          "since its restore, cell {} has a volume whose name another cell also has or had: {}; "
+          "run `buddy control confirm-names NAME --cell N` for the cell with the later volume",
+          context_.state.get_cell(), format_names(names, kMaxListedNameCount)));
 }
 
 }  // namespace buddy

@@ -53,6 +53,7 @@ class NameClaims final : public ReportSource {
   void handle_new_session() override;
   void fill_report(proto::CellReport& report) override;
   bool handle_answer(const proto::CellReport& report, const proto::CellAnswer& answer) override;
+  void handle_applied_answer() override;
 
  private:
   struct Claim {
@@ -95,6 +96,8 @@ class NameClaims final : public ReportSource {
   std::string undecided_reason_;
   std::map<std::string, CellId> ambiguous_names_;
   bool was_restore_unconfirmed_;
+  // A creation must see what FormerClientsFollower has queued for the last grants.
+  bool are_former_clients_queued_ = false;
   std::list<Waiter> waiters_;
   std::unique_ptr<Timer> waiter_timer_;
 };

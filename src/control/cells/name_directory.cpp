@@ -40,6 +40,14 @@ class NameTransaction {
     return rival;
   }
 
+  // Another cell's former clients may be those of a later volume, which this one would not fence.
+  NameHolder find_rival_of_restored_name(const std::string& name) const {
+    const NameHolder rival = find_rival(name);
+    const std::vector<CellId> cells = directory_.list_other_former_cells(name, cell_);
+    if (rival.status != NameStatus::kUnused || cells.empty()) return rival;
+    return {cells.front(), NameStatus::kTentative};
+  }
+
   void apply_page(const proto::CellReport& report) {
     const proto::HeldNames& page = report.page();
     std::set<std::string_view> listed_names(page.names().begin(), page.names().end());
@@ -79,7 +87,7 @@ class NameTransaction {
 void decide_names(const proto::CellReport& report, NameTransaction& transaction,
                   proto::CellAnswer& answer) {
   for (const std::string& name : report.tentative_names()) {
-    const NameHolder rival = transaction.find_rival(name);
+    const NameHolder rival = transaction.find_rival_of_restored_name(name);
     const NameStatus status = transaction.get_status(name);
     if (rival.status < status || is_bug_seeded("restored_cell_keeps_its_names")) {
       transaction.set_status(name, NameStatus::kHeld);

@@ -50,9 +50,14 @@ void RootLink::send_report_after_append() {
   timer_->stop();
   context_.queue.call_when_applied([this, count = ++append_count_] {
     if (count != append_count_) return;
-    phase_ = Phase::kIdle;
-    timer_->start(0s);
+    become_idle(0s);
   });
+}
+
+void RootLink::become_idle(Duration report_delay) {
+  for (ReportSource* source : sources_) source->handle_applied_answer();
+  phase_ = Phase::kIdle;
+  timer_->start(report_delay);
 }
 
 void RootLink::send_report() {
@@ -95,8 +100,7 @@ void RootLink::handle_frame(const Frame& frame) {
   }
   for (ReportSource* source : sources_) has_queued |= source->handle_answer(report_, answer);
   if (has_queued) return send_report_after_append();
-  phase_ = Phase::kIdle;
-  timer_->start(is_report_requested_ ? 0s : kIdleInterval);
+  become_idle(is_report_requested_ ? 0s : kIdleInterval);
 }
 
 }  // namespace buddy

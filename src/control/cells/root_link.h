@@ -31,6 +31,7 @@ class RootLink {
 
   void start_session();
   void send_report_after_append();
+  void become_idle(Duration report_delay);
   void send_report();
   void handle_frame(const Frame& frame);
 

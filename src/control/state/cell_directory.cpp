@@ -27,10 +27,29 @@ boost::container::small_vector<NameHolder, 2> CellDirectory::list_holders(
   return holders;
 }
 
+std::vector<CellId> CellDirectory::list_other_former_cells(const std::string& name,
+                                                           CellId cell) const {
+  std::vector<CellId> other_cells;
+  for (auto entry = former_clients.lower_bound({name, CellId{}});
+       entry != former_clients.end() && entry->first.first == name; ++entry) {
+    if (entry->first.second != cell) other_cells.push_back(entry->first.second);
+  }
+  return other_cells;
+}
+
+void CellDirectory::put_former_clients(const proto::FormerClientsEntry& entry) {
+  const NameKey key{entry.name(), CellId{entry.cell()}};
+  former_clients.erase(key);
+  if (!entry.inherited_table().empty()) former_clients.emplace(key, entry.inherited_table());
+}
+
 void CellDirectory::put_cell(const proto::CellEntry& entry) {
   const CellId cell{entry.cell()};
   cells[cell] = {entry.cluster_id(), entry.has_listed_names(), entry.is_removed()};
   if (!entry.is_removed()) return;
+  for (const auto& [key, status] : names) {
+    if (key.second == cell) former_clients[key] = entry.inherited_table();
+  }
   absl::erase_if(names, [cell](const auto& name) { return name.first.second == cell; });
   std::erase_if(contested_names,
                 [this](const std::string& name) { return list_holders(name).size() < 2; });
@@ -73,6 +92,15 @@ proto::CellEntry encode_cell(CellId cell, const CellRecord& record) {
   entry.set_cluster_id(record.cluster_id);
   entry.set_has_listed_names(record.has_listed_names);
   entry.set_is_removed(record.is_removed);
+  return entry;
+}
+
+proto::FormerClientsEntry encode_former_clients(const CellDirectory::NameKey& key,
+                                                const std::string& table) {
+  proto::FormerClientsEntry entry;
+  entry.set_name(key.first);
+  entry.set_cell(to_integer(key.second));
+  entry.set_inherited_table(table);
   return entry;
 }
 

@@ -51,13 +51,18 @@ struct CellDirectory {
   absl::btree_map<NameKey, NameStatus> names;
   // Derived: those that several cells have. Only restores lead to that.
   std::set<std::string> contested_names;
+  // A copy of each cell's ClusterState::former_clients, at least for its unused names.
+  std::map<NameKey, std::string> former_clients;
 
   // The cells that may have names which `names` lacks.
   std::vector<CellId> list_unlisted_cells() const;
   bool is_complete() const { return list_unlisted_cells().empty(); }
   boost::container::small_vector<NameHolder, 2> list_holders(const std::string& name) const;
+  // The cells other than `cell` that have former clients of `name`.
+  std::vector<CellId> list_other_former_cells(const std::string& name, CellId cell) const;
 
   void put_cell(const proto::CellEntry& entry);
+  void put_former_clients(const proto::FormerClientsEntry& entry);
   void change_names(const proto::NameChanges& changes);
   void set_name_status(const std::string& name, CellId cell, NameStatus status);
   // Discards the names and the charges, which every cell must then report again.
@@ -65,6 +70,8 @@ struct CellDirectory {
 };
 
 proto::CellEntry encode_cell(CellId cell, const CellRecord& record);
+proto::FormerClientsEntry encode_former_clients(const CellDirectory::NameKey& key,
+                                                const std::string& table);
 void add_name_change(proto::NameChanges& changes, const std::string& name, NameStatus status);
 
 }  // namespace buddy

@@ -173,6 +173,8 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   }
   for (const auto& [cell, record] : state.directory.cells)
     *entries.emplace_back().mutable_put_cell() = encode_cell(cell, record);
+  for (const auto& [key, table] : state.directory.former_clients)
+    *entries.emplace_back().mutable_mirror_former_clients() = encode_former_clients(key, table);
   for (const auto& [cell, charge] : state.directory.charges) {
     proto::ChargeEntry& entry = *entries.emplace_back().mutable_set_charge();
     entry.set_cell(to_integer(cell));

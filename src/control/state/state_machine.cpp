@@ -159,8 +159,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kPutDeletedVolumeClients:
       break;
     case Entry::kPutFormerClients:
-      state_.former_clients[entry.put_former_clients().name()] =
-          entry.put_former_clients().inherited_table();
+      put_former_clients(entry.put_former_clients());
+      break;
+    case Entry::kMirrorFormerClients:
+      state_.directory.put_former_clients(entry.mirror_former_clients());
       break;
     case Entry::kPutDisk:
       put_disk(entry.put_disk());
@@ -634,6 +636,13 @@ void StateMachine::restore_cluster(const proto::ClusterEntry& entry) {
   // A restore drops pending snapshots, so a duplicate request must not report their success.
   std::erase_if(state_.recent_requests,
                 [](const proto::RecordedRequest& request) { return request.ticket_number() != 0; });
+}
+
+void StateMachine::put_former_clients(const proto::FormerClientsEntry& entry) {
+  state_.former_clients.erase(entry.name());
+  if (!entry.inherited_table().empty())
+    state_.former_clients.emplace(entry.name(), entry.inherited_table());
+  changes_.changed_names.push_back(entry.name());
 }
 
 void StateMachine::confirm_names(const proto::NameConfirmation& confirmation) {

@@ -34,7 +34,8 @@ struct StateChanges {
   std::vector<ChangedVolume> volumes;
   std::vector<DiskId> disks;
   std::vector<DiskId> readdressed_disks;
-  // Those that a volume has lost, and the tentative ones that a volume has gained.
+  // Those that a volume has lost or whose former clients have changed, and the tentative ones that
+  // a volume has gained.
   std::vector<std::string> changed_names;
   bool are_settings_changed = false;
   bool are_keys_changed = false;
@@ -79,6 +80,7 @@ class StateMachine {
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
   void restore_cluster(const proto::ClusterEntry& entry);
+  void put_former_clients(const proto::FormerClientsEntry& entry);
   void confirm_names(const proto::NameConfirmation& confirmation);
   void put_history(const proto::HistoryEntry& entry);
   void clear_divergence(VolumeId id);

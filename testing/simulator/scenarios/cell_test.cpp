@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "attachment/attachment_rules.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/snapshot.h"
 #include "rpc/cells.pb.h"
@@ -46,6 +47,12 @@ class CellTest : public testing::Test {
   bool uses_name(uint32_t cell, const std::string& name) {
     const ClusterState& state = cells.get_cell(cell).get_state();
     return state.volume_ids.contains(name) && is_name_confirmed(state, name);
+  }
+
+  bool has_inherited_lock(uint32_t cell, const std::string& name) {
+    SimulatedCluster& cluster = cells.get_cell(cell);
+    const Volume& volume = cluster.get_volume(cluster.get_state().volume_ids.at(name));
+    return volume.get_lineage().inherited_table() == make_locked_table();
   }
 
   // The root's answer to a client: "cell N", "any cell", "route", "unknown" or "no answer".
@@ -172,12 +179,43 @@ TEST_F(CellTest, NameBelongsToOneCellUntilItsDeletion) {
   EXPECT_FALSE(cells.get_cell(2).get_state().is_deleted(make_volume_id(CellId{1}, 1)));
 }
 
-TEST_F(CellTest, NameWhoseClientsMayReturnStaysInItsCell) {
+TEST_F(CellTest, FormerClientsMoveWithTheirName) {
   create_written_volume(1, "a");
   ASSERT_TRUE(cells.get_cell(1).execute_request(make_delete_request("a")));
-  EXPECT_EQ(look_up("a"), "cell 1");
-  EXPECT_EQ(create(2, "a").error().code, ErrorCode::kAlreadyExists);
-  EXPECT_TRUE(create(1, "a"));
+  EXPECT_EQ(look_up("a"), "unknown");
+  EXPECT_EQ(create(0, "a", 64 * kTiB).error().code, ErrorCode::kNoSpace);
+  cells.run_for(3s);
+  EXPECT_TRUE(cells.get_cell(1).get_state().former_clients.empty());
+  ASSERT_TRUE(create(2, "a"));
+  EXPECT_TRUE(has_inherited_lock(2, "a"));
+  cells.run_for(3s);
+  EXPECT_TRUE(cells.get_root().get_state().former_clients.empty());
+}
+
+TEST_F(CellTest, FormerClientsSurviveARestoreOfTheRoot) {
+  const proto::AdminRequest backup = take_backup(0);
+  create_written_volume(1, "a");
+  ASSERT_TRUE(cells.get_cell(1).execute_request(make_delete_request("a")));
+  restore(0, backup);
+  confirm_restore(0);
+  ASSERT_TRUE(create(2, "a"));
+  EXPECT_TRUE(has_inherited_lock(2, "a"));
+}
+
+TEST_F(CellTest, NameOfARemovedCellIsLocked) {
+  ASSERT_TRUE(create(2, "a"));
+  stop_controllers(2);
+  cells.run_for(6s);
+  proto::AdminRequest removal;
+  removal.mutable_remove_cell()->set_cell(2);
+  ASSERT_TRUE(cells.get_root().execute_request(removal));
+  const auto key = std::pair(std::string("a"), CellId{2});
+  const Result<StateMachine> backup = load_snapshot(take_backup(0).restore_backup().data());
+  EXPECT_TRUE(backup->get_state().directory.former_clients.contains(key));
+  ASSERT_TRUE(create(1, "a"));
+  EXPECT_TRUE(has_inherited_lock(1, "a"));
+  cells.run_for(1s);
+  EXPECT_FALSE(cells.get_root().get_state().directory.former_clients.contains(key));
 }
 
 TEST_F(CellTest, FailedCreationFreesItsNamesBeforeItsReply) {

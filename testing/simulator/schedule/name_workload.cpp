@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::array<Duration, 3> kMeanIntervals = {20ms, 100ms, 500ms};
 constexpr uint64_t kNameCount = 3;
-// Its deletions are forced, which keeps the name in its cell.
+// Its deletions are forced, so each of its volumes inherits a lock.
 constexpr std::string_view kForcedName = "shared-0";
 constexpr size_t kMaxPendingRequestCount = 4;
 
