@@ -9,7 +9,7 @@ import pytest
 from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
 from gateways import Gateway
 from harness import GATEWAY_NAME, SECTOR, wait_until
-from nbd_tools import start_qemu, start_qemu_io
+from nbd_tools import start_qemu, start_qemu_io, try_write
 from verified_load import VerifiedLoad
 
 STALL_BOUND_SECONDS = 5
@@ -96,7 +96,7 @@ def test_reader_does_not_follow_its_name_into_another_cell(cluster):
             assert reader.read() is None
 
 
-def test_lost_cell_is_removed_and_frees_its_names(cluster):
+def remove_second_cell(cluster):
     cluster.kill(*(name for name, entry in cluster.get_processes().items() if entry["cell"] == 1))
     assert "--force" in cluster.run_failing("cell", "remove", 1)
     wait_until(lambda: cluster.run("cell", "remove", 1, "--force", check=False).returncode == 0,
@@ -106,10 +106,24 @@ def test_lost_cell_is_removed_and_frees_its_names(cluster):
                if "cell = 1" not in entry and "cells = [1]" not in entry]
     topology.write_text("removed_cells = [1]\n" + "\n\n".join(entries) + "\n")
     cluster.up()
-    assert cluster.create_volume("disk1")["cell"] == 0
-    cluster.run("cluster", "restart", "--dir", cluster.directory, "gateway-1")
-    cluster.run("budget", "set", "--server", "7MiB/s")
-    assert cluster.run_json("status", "--wait", "30s")["verdict"] == "healthy"
+
+
+def test_lost_cell_is_removed_and_its_guest_cannot_write_to_the_next_volume(cluster):
+    with Gateway(cluster) as gateway:
+        with start_qemu_io(gateway.get_qemu_options("disk1", 2)) as guest:
+            assert guest.write(0x11)
+            gateway.kill()
+            gateway.delete_state()
+            remove_second_cell(cluster)
+            assert cluster.create_volume("disk1")["cell"] == 0
+            gateway.join_cluster(cluster)
+            gateway.start()
+            assert not guest.write(0x22)
+        cluster.run("volume", "unlock", "disk1", "--force")
+        assert try_write(gateway.get_uri("disk1"), 0x33)
+        cluster.run("cluster", "restart", "--dir", cluster.directory, "gateway-1")
+        cluster.run("budget", "set", "--server", "7MiB/s")
+        assert cluster.run_json("status", "--wait", "30s")["verdict"] == "healthy"
 
 
 def test_one_vouch_releases_every_cell_after_a_power_loss_without_one_zone(cluster):
@@ -170,3 +184,34 @@ def test_all_cells_are_restored_after_a_name_has_moved(cluster, scratch_director
                "cell 1 has renamed its volume")
     assert cluster.read_volume("moved", len(SECTOR)) == SECTOR
     assert cluster.create_volume("new", "1M", "--cell", 1)["cell"] == 1
+
+
+def test_clone_in_another_cell_takes_the_name_and_fences_its_guest(cluster):
+    cluster.run("snapshot", "create", "disk0@base")
+    with Gateway(cluster) as gateway:
+        with start_qemu_io(gateway.get_qemu_options("disk1", 2)) as guest:
+            assert guest.write(0x11)
+            gateway.kill()
+            gateway.delete_state()
+            cluster.run("volume", "delete", "disk1", "--force")
+            assert cluster.run_json("volume", "clone", "disk0@base", "disk1")["cell"] == 0
+            gateway.start()
+            assert not guest.write(0x22)
+        assert try_write(gateway.get_uri("disk1"), 0x33)
+
+
+def test_name_of_two_cells_is_refused_until_one_volume_is_deleted(cluster, scratch_directory):
+    files = cluster.run_json("control", "backup", scratch_directory / "backup")["files"]
+    cluster.run("volume", "delete", "disk1")
+    cluster.create_volume("disk1", "1M", "--cell", 0)
+    destroy_control_plane(cluster, cell=1)
+    restore_control_plane(cluster, files[1]["file"], cell=1)
+    wait_until(lambda: cluster.run("control", "confirm-names", "--all", "--cell", 1,
+                                   check=False).returncode == 0, "the false statement is recorded")
+    confirm_restore(cluster, "--cell", 1)
+    wait_until(lambda: has_finding(cluster, "duplicate_name"), "the root has both names")
+    assert not try_write(cluster.get_uri("disk1"), 0x11)
+    assert "both have" in cluster.run_failing("volume", "delete", "disk1", "--force")
+    cluster.run("volume", "delete", "disk1", "--force", "--cell", 1)
+    assert cluster.get_volume("disk1")["cell"] == 0
+    assert try_write(cluster.get_uri("disk1"), 0x11)

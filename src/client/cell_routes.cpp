@@ -132,6 +132,10 @@ void CellRoutes::handle_answer(uint64_t number, CellId cell,
   if (entry == lookups_.end()) return;
   if (auto* route = answer ? std::get_if<proto::Route>(&*answer) : nullptr)
     return finish_lookup(number, std::move(*route));
+  // Several cells have the name, so none of their answers counts.
+  if (!answer && answer.error().code == ErrorCode::kAlreadyExists)
+    return finish_lookup(number,
+                         make_error(ErrorCode::kFailedPrecondition, "{}", answer.error().message));
   Lookup& lookup = entry->second;
   const Error error =
       answer ? make_unknown_volume_error(lookup.name) : add_cell_to_error(cell, answer.error());

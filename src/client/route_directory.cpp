@@ -226,8 +226,13 @@ void RouteDirectory::handle_frame(Frame& frame) {
   for (const std::string& name : update.unknown_names())
     handle_answer(name, tl::unexpected(make_unknown_volume_error(name)));
   for (const auto& referral : update.referrals()) {
-    handle_answer(referral.name(),
-                  referral.has_cell() ? Referral{CellId{referral.cell()}} : Referral{});
+    if (!referral.refusal().empty()) {
+      handle_answer(referral.name(),
+                    make_error(ErrorCode::kAlreadyExists, "{}", referral.refusal()));
+    } else {
+      handle_answer(referral.name(),
+                    referral.has_cell() ? Referral{CellId{referral.cell()}} : Referral{});
+    }
   }
   for (const std::string& name : update.denied_names())
     handle_answer(name,

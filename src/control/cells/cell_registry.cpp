@@ -236,10 +236,12 @@ void CellRegistry::add_findings(proto::ClusterStatus& status) const {
       duplicates.push_back(fmt::format("'{}' in cells {}", name, fmt::join(cells, " and ")));
   }
   if (duplicates.empty()) return;
-  add_finding(status, proto::VERDICT_CRITICAL, "duplicate_name",
-              fmt::format("several cells have a volume or a rack of one name: {}; delete the "
-                          "earlier volume, or remove the rack's servers from one cell",
-                          format_names(duplicates, kMaxListedNameCount)));
+  add_finding(
+      status, proto::VERDICT_CRITICAL, "duplicate_name",
+      fmt::format(
+          "several cells have a volume or a rack of one name: {}; run `buddy volume delete NAME "
+          "--cell N` for the earlier volume, or remove the rack's servers from one cell",
+          format_names(duplicates, kMaxListedNameCount)));
 }
 
 }  // namespace buddy

@@ -141,12 +141,13 @@ RouteService::LookupVerdict RouteService::judge_lookup(const Session& session,
                                                        Duration age) const {
   const ClusterState& state = context_.state;
   const bool is_established = is_name_established(state, name);
-  if (is_root_of_cells_ && session.confining_gateway.empty() &&
-      !(is_established && state.volume_ids.contains(get_volume_name(name)))) {
-    const Result<std::optional<CellId>> cell = locate_name(state.directory, get_volume_name(name));
-    if (!cell && cell.error().code != ErrorCode::kNotFound) return LookupVerdict::kDefer;
+  if (is_root_of_cells_ && session.confining_gateway.empty()) {
+    const std::string volume_name = get_volume_name(name);
+    const Result<std::optional<CellId>> cell = locate_name(state.directory, volume_name);
+    if (!cell && cell.error().code != ErrorCode::kNotFound) return LookupVerdict::kRefer;
+    const bool is_own = is_established && state.volume_ids.contains(volume_name);
     // A referral without a cell states that the root does not have the name.
-    if (cell && *cell != kRootCell && (cell->has_value() || is_established))
+    if (cell && !is_own && *cell != kRootCell && (cell->has_value() || is_established))
       return LookupVerdict::kRefer;
   }
   if (!is_established) return LookupVerdict::kDefer;
@@ -164,8 +165,11 @@ RouteService::LookupVerdict RouteService::judge_lookup(const Session& session,
 void RouteService::send_verdict(Session& session, const std::string& name, LookupVerdict verdict) {
   if (verdict == LookupVerdict::kAnswer) return answer_lookup(session, name);
   if (verdict == LookupVerdict::kDeny) return get_outbox(session).add_denied_names(name);
-  set_referral(*get_outbox(session).add_referrals(), name,
-               locate_name(context_.state.directory, get_volume_name(name)).value());
+  const Result<std::optional<CellId>> cell =
+      locate_name(context_.state.directory, get_volume_name(name));
+  proto::NameReferral& referral = *get_outbox(session).add_referrals();
+  set_referral(referral, name, cell.value_or(std::nullopt));
+  if (!cell) referral.set_refusal(cell.error().message);
 }
 
 void RouteService::answer_lookup(Session& session, const std::string& name) {

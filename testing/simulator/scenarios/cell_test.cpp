@@ -55,7 +55,8 @@ class CellTest : public testing::Test {
     return volume.get_lineage().inherited_table() == make_locked_table();
   }
 
-  // The root's answer to a client: "cell N", "any cell", "route", "unknown" or "no answer".
+  // The root's answer to a client: "cell N", "any cell", "route", "unknown", "refused" or "no
+  // answer".
   std::string look_up(const std::string& name) {
     std::string answer = "no answer";
     proto::RouteRequest request;
@@ -66,7 +67,9 @@ class CellTest : public testing::Test {
       ASSERT_TRUE(frame.decode_message(update));
       answer = update.routes().empty() ? "unknown" : "route";
       for (const proto::NameReferral& referral : update.referrals())
-        answer = referral.has_cell() ? fmt::format("cell {}", referral.cell()) : "any cell";
+        answer = !referral.refusal().empty() ? "refused"
+                 : referral.has_cell()       ? fmt::format("cell {}", referral.cell())
+                                             : "any cell";
     };
     connection = connect_controllers(
         client_host, cells.get_root().get_controller_addresses(), Deployment::get_credential(),
@@ -491,7 +494,7 @@ TEST_F(CellTest, OperatorDecidesBetweenTwoRestoredCellsAfterTheLossOfAllLogs) {
   cells.run_for(3s);
   EXPECT_TRUE(uses_name(0, "root") && uses_name(1, "other"));
   EXPECT_FALSE(uses_name(1, "a") || uses_name(2, "a"));
-  EXPECT_EQ(look_up("a"), "no answer");
+  EXPECT_EQ(look_up("a"), "refused");
   EXPECT_THAT(list_findings(2), HasSubstr("ambiguous_name"));
 
   proto::AdminRequest request;
