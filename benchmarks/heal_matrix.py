@@ -67,8 +67,10 @@ class Case:
 
 
 def list_cases(seeds: list[int]) -> list[Case]:
+    # Each of the long profile's servers has its own rack.
     cases = [Case(bottleneck, *load, seed)
-             for seed, load, bottleneck in product(seeds, LOADS, BOTTLENECKS)]
+             for seed, load, bottleneck in product(seeds, LOADS, BOTTLENECKS)
+             if (bottleneck, load[0]) != ("rack", "long")]
     cases += [Case("processor", "machines", 50, 40, seed) for seed in seeds]
     return cases + [Case("zone", "spare", 2, 15, seed) for seed in seeds]
 

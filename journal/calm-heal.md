@@ -55,6 +55,9 @@ re-copy, and the old floor had hidden that every reply was late. Learning the ba
 with the hardware, which a fixed rate does not. The same run ended the use of the median p99 as the reference for the tail. In the simulator it was calmer than the 80th percentile with a margin of 15%
 (0.98 and 1.15 on zone links at 20%), but with the jitter of real machines it healed in 99 s instead of 29 s.
 
+**Left.** At 20% use, the p99 still exceeds its goal after an outage of ten minutes, although those heals need only a third of their time. Groups of 200 samples and no margin on the p99 gave 0.98 and 1.00 on zone and rack
+links, instead of 1.09. But the case with jitter then healed in 71 s instead of 27 s, and that variant was not run on real hosts. A target could also report its own tail, which the disk cases need.
+
 ## Rules that were switched off
 
 | without | zone links 20%, long | 50%, long | 30%, mixed | verdict |
@@ -92,3 +95,5 @@ The leader's work per volume is unchanged: one hash lookup per candidate. It rea
 
 A default of 1 s that triples or quadruples was considered. The first lets a flapping link cause more failovers than before, and the second holds a zone down for 256 s after five losses. So only a first loss of under 5 s is
 shorter. The 5 s had also given the growth of snapshots time to be reported: with 1 s, their replays filled the returning disk. Volumes with snapshots therefore wait as before.
+
+One of 12 servers, with 150 copies, was cut off for 1 s. Its volumes had two copies after 8.6 s instead of 12.5 s, and 780 degraded volume-seconds instead of 1,408. The pace of the rejoins set the rest.
