@@ -85,6 +85,9 @@ copy nor another spacing of the bench's buffers changed it. A spot check with an
 
 ## Wrong guesses
 
+- A write that lacked space was at first simply repeated each second. A later discard of its range was acknowledged meanwhile, and then
+  overwritten. Now a request that overlaps a held one is held too, and repeated after it.
+- A socket's path was at first derived from the gateway's settings at each start, so a guest could not reconnect after they had changed.
 - The first libvirt guest never booted, and the firmware's limits on request sizes were suspected. It hung in the same place on
   qemu-storage-daemon. The boot sector is loaded over code that TCG has already translated.
 - One migration in about twenty ended with the guest's `id 1 is not a head`, after a replacement of the gateway, so the dirty log was

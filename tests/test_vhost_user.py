@@ -248,7 +248,9 @@ def test_write_waits_for_space_while_reads_continue(create_mounted_cluster):  # 
             assert disk.finish(request) == b""
         else:
             pytest.fail("the disk has not become full")
+        discard = disk.start_discard(offset, BLOCK)
         assert disk.read(0, BLOCK) == b"a" * BLOCK
+        assert not disk.wait_for(discard, 1)
         filler.unlink()
-        assert disk.finish(request) == b""
-        assert disk.read(offset, MIB) == b"b" * MIB
+        assert disk.finish(request) == disk.finish(discard) == b""
+        assert disk.read(offset, MIB) == bytes(BLOCK) + b"b" * (MIB - BLOCK)

@@ -40,6 +40,15 @@ struct BlockRequest {
   uint32_t attributes = 0;
 };
 
+// Whether the two must take effect in their order of arrival.
+inline bool is_conflict(const BlockRequest& first, const BlockRequest& second) {
+  const auto starts_within = [](const BlockRequest& inner, const BlockRequest& outer) {
+    return inner.offset_bytes - outer.offset_bytes < outer.length_bytes;
+  };
+  return (first.is_modification() || second.is_modification()) &&
+         (starts_within(first, second) || starts_within(second, first));
+}
+
 struct BlockCommand {
   struct PartResults {
     bool is_part_outstanding = false;
@@ -49,6 +58,9 @@ struct BlockCommand {
 
   uint64_t get_next_offset_bytes() const { return request.offset_bytes + split_bytes; }
   uint64_t get_remaining_bytes() const { return request.length_bytes - split_bytes; }
+  BlockRequest get_remainder() const {
+    return {request.operation, get_next_offset_bytes(), get_remaining_bytes()};
+  }
 
   BlockRequest request;
   Buffer payload;

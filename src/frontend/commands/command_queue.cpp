@@ -12,15 +12,6 @@ constexpr size_t kMaxCommandCount = 256;
 // commands wait for.
 constexpr Duration kAbandonedConnectionTimeout = 1s;
 
-bool is_conflict(const BlockCommand& first, const BlockCommand& second) {
-  const auto starts_within = [](const BlockCommand& inner, const BlockCommand& outer) {
-    return inner.get_next_offset_bytes() - outer.get_next_offset_bytes() <
-           outer.get_remaining_bytes();
-  };
-  return (first.request.is_modification() || second.request.is_modification()) &&
-         (starts_within(first, second) || starts_within(second, first));
-}
-
 }  // namespace
 
 CommandQueue::CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolume& volume,
@@ -89,7 +80,8 @@ void CommandQueue::stop() {
 
 bool CommandQueue::has_predecessor(const Entry& entry) const {
   return std::ranges::any_of(entries_, [&](const Entry& other) {
-    return other.number < entry.number && is_conflict(other.command, entry.command);
+    return other.number < entry.number &&
+           is_conflict(other.command.get_remainder(), entry.command.get_remainder());
   });
 }
 

@@ -15,7 +15,7 @@ constexpr size_t kMaxConnectionCount = 4;
 // For an attachment that has ended while the command could not reach this gateway.
 constexpr Duration kCheckInterval = 60s;
 
-// The endpoint's text follows it.
+// The endpoint's text, a space and the socket's path follow it.
 struct RecordHeader {
   uint64_t size_bytes = 0;
   uint64_t is_read_only = 0;
@@ -40,11 +40,14 @@ std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context&
                                                                   const std::string& record) {
   ByteSpan bytes = std::as_bytes(std::span(record));
   RecordHeader header;
-  if (!consume_struct(bytes, header)) return nullptr;
-  std::optional<Endpoint> endpoint = parse_endpoint(record.substr(sizeof(header)));
+  const size_t separator = record.find(' ', sizeof(header));
+  if (!consume_struct(bytes, header) || separator == std::string::npos) return nullptr;
+  std::optional<Endpoint> endpoint =
+      parse_endpoint(record.substr(sizeof(header), separator - sizeof(header)));
   if (!endpoint) return nullptr;
   auto socket = std::make_unique<AttachmentSocket>(context, std::move(*endpoint));
   socket->state_ = State::kInherited;
+  socket->path_ = record.substr(separator + 1);
   socket->disk_.size_bytes = header.size_bytes;
   socket->disk_.is_read_only = header.is_read_only != 0;
   return socket;
@@ -148,6 +151,11 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
                 fmt::format("the attachment of volume '{}' has ended", disk_.volume_name)});
   }
   if (state_ == State::kUnconfirmed) {
+    if (encode_record().size() > SlotFile::kMaxRecordBytes) {
+      return end({ErrorCode::kInvalidArgument,
+                  fmt::format("the gateway's socket directory {} has too long a path",
+                              path_.parent_path().string())});
+    }
     state_ = State::kStored;
     slot_ = context_.file.allocate_slot();
     disk_.size_bytes = volume_->get_info().size_bytes;
@@ -211,7 +219,7 @@ const DiskProperties& AttachmentSocket::refresh_disk() {
 std::string AttachmentSocket::encode_record() const {
   const RecordHeader header{disk_.size_bytes, disk_.is_read_only ? 1U : 0U};
   return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) +
-         format_endpoint(endpoint_);
+         format_endpoint(endpoint_) + ' ' + path_.string();
 }
 
 Result<> AttachmentSocket::start_listening() {

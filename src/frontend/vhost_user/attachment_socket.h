@@ -86,7 +86,7 @@ class AttachmentSocket {
 
   const Context context_;
   const Endpoint endpoint_;
-  const std::filesystem::path path_;
+  std::filesystem::path path_;  // Part of the record, because the gateway's directory may change.
   State state_ = State::kUnconfirmed;
   bool is_released_ = false;  // Another process has, or will have, the file and the record.
   size_t slot_ = 0;           // In kStored.

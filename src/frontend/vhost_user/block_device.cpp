@@ -9,6 +9,8 @@ namespace {
 
 // One guest delays the loop's other work by at most this much at a time.
 constexpr size_t kMaxBatchRequestCount = 128;
+// Of the submitted and held requests together. It bounds the cost of the conflict checks.
+constexpr size_t kMaxRequestCount = 2048;
 constexpr Duration kMinReopenDelay = 10ms;
 constexpr Duration kMaxReopenDelay = 1s;
 constexpr Duration kSpaceRetryDelay = 1s;
@@ -123,7 +125,7 @@ void BlockDevice::replace_closed_export() {
   next_request_.reset();
   submitted_requests_.clear();
   free_tags_.clear();
-  held_heads_.clear();
+  held_requests_.clear();
   for (auto& [index, queue] : queues_) queue.repeat_inflight_chains();
   wake_started_queues();
   if (is_final_refusal(*reason)) refuse_requests(*reason);
@@ -143,10 +145,13 @@ void BlockDevice::serve_queues() {
 }
 
 bool BlockDevice::take_request() {
+  const bool may_take_new =
+      submitted_requests_.size() - free_tags_.size() + held_requests_.size() < kMaxRequestCount;
+  has_reached_request_limit_ |= !may_take_new;
   while (!awake_queues_.empty()) {
     Virtqueue* queue = awake_queues_.front();
     awake_queues_.pop_front();
-    std::optional<DescriptorChain> chain = queue->take_chain();
+    std::optional<DescriptorChain> chain = queue->take_chain(may_take_new);
     if (!chain) continue;
     awake_queues_.push_back(queue);
     VirtioRequest parsed = parse_request(memory_, *chain, disk_);
@@ -184,14 +189,13 @@ void BlockDevice::handle_result(const BlockRequest& block, Result<BufferList> re
   const Request request = std::move(submitted_requests_[block.tag]);
   free_tags_.push_back(block.tag);
   schedule_service();
+  if (std::exchange(has_reached_request_limit_, false)) wake_started_queues();
   // The front end cannot pause the guest for a full disk, as QEMU does for NBD.
-  if ((!result && result.error().code == ErrorCode::kNoSpace) || memory_.is_awaiting_log()) {
-    held_heads_.emplace_back(request.queue, request.chain.head);
-    if (!hold_timer_->is_started()) hold_timer_->start(kSpaceRetryDelay);
-    if (result) return;
-    return log_event(LogLevel::kWarning, "vhost_user_request_held", "reason={:?}",
-                     result.error().message);
+  const bool lacks_space = !result && result.error().code == ErrorCode::kNoSpace;
+  if (lacks_space) {
+    log_event(LogLevel::kWarning, "vhost_user_request_held", "reason={:?}", result.error().message);
   }
+  if (try_hold_request(request, block, lacks_space)) return;
   if (!result) {
     log_event(LogLevel::kWarning, "vhost_user_error_reply", "reason={:?}", result.error().message);
     return complete_request(request, VIRTIO_BLK_S_IOERR, {});
@@ -199,6 +203,26 @@ void BlockDevice::handle_result(const BlockRequest& block, Result<BufferList> re
   if (block.operation != BlockOperation::kNone) reopen_delay_ = {};
   if (request.parsed.is_identity_query) result->push_back(make_identity(request.chain, disk_));
   complete_request(request, request.parsed.status, *result);
+}
+
+// The volume finishes conflicting requests in order, so a held one precedes each that has no entry.
+// Such a later one has taken effect too early, which its repetition corrects.
+bool BlockDevice::try_hold_request(const Request& request, const BlockRequest& block,
+                                   bool lacks_space) {
+  const auto entry = std::ranges::find_if(held_requests_, [&](const HeldRequest& held) {
+    return held.queue == request.queue && held.head == request.chain.head;
+  });
+  const auto is_predecessor = [&](const HeldRequest& held) {
+    return block.operation != BlockOperation::kNone && is_conflict(held.block, block);
+  };
+  const bool must_hold = lacks_space || memory_.is_awaiting_log() ||
+                         std::any_of(held_requests_.begin(), entry, is_predecessor);
+  if (must_hold) {
+    held_requests_.insert(entry, {request.queue, request.chain.head, block, /*is_waiting=*/true});
+    if (!hold_timer_->is_started()) hold_timer_->start(kSpaceRetryDelay);
+  }
+  if (entry != held_requests_.end()) held_requests_.erase(entry);
+  return must_hold;
 }
 
 void BlockDevice::complete_request(const Request& request, uint8_t status, const BufferList& data) {
@@ -220,9 +244,10 @@ void BlockDevice::complete_request(const Request& request, uint8_t status, const
 }
 
 void BlockDevice::repeat_held_requests() {
-  for (const auto& [queue, head] : std::exchange(held_heads_, {})) {
-    queue->repeat_chain(head);
-    wake_queue(*queue);
+  for (HeldRequest& held : held_requests_) {
+    if (!std::exchange(held.is_waiting, false)) continue;
+    held.queue->repeat_chain(held.head);
+    wake_queue(*held.queue);
   }
 }
 

@@ -61,6 +61,15 @@ class BlockDevice {
     VirtioRequest parsed;
   };
 
+  // A request that awaits disk space, or that must follow one. It has an entry until it completes,
+  // also while it is being repeated.
+  struct HeldRequest {
+    Virtqueue* queue = nullptr;
+    uint16_t head = 0;
+    BlockRequest block;
+    bool is_waiting = false;  // For hold_timer_.
+  };
+
   void schedule_service() { service_timer_->start(Duration::zero()); }
   void run_service();
   void create_export();
@@ -70,6 +79,8 @@ class BlockDevice {
   bool take_request();
   void submit_request(Request request);
   void handle_result(const BlockRequest& block, Result<BufferList> result);
+  // Returns whether the request must be repeated instead of completed.
+  bool try_hold_request(const Request& request, const BlockRequest& block, bool lacks_space);
   void complete_request(const Request& request, uint8_t status, const BufferList& data);
   void repeat_held_requests();
 
@@ -90,7 +101,8 @@ class BlockDevice {
   std::optional<Request> next_request_;      // It awaits memory or the volume's limits.
   std::vector<Request> submitted_requests_;  // By tag, except for free_tags_.
   std::vector<uint64_t> free_tags_;
-  std::vector<std::pair<Virtqueue*, uint16_t>> held_heads_;  // They await disk space.
+  std::list<HeldRequest> held_requests_;  // Conflicting ones are in their order of arrival.
+  bool has_reached_request_limit_ = false;
 
   Duration reopen_delay_{};
   const std::unique_ptr<Timer> service_timer_;

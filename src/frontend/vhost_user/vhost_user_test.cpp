@@ -331,6 +331,30 @@ TEST_F(VhostUserTest, HoldsRequestsThroughErrorsThatMayPass) {
   EXPECT_EQ(get_metric("buffer_bytes"), 0);
 }
 
+TEST_F(VhostUserTest, RequestsThatOverlapAHeldWriteFollowIt) {
+  cluster.request_error = {ErrorCode::kNoSpace};
+  submit_write(0, 'a');
+  run_for(100ms);
+  cluster.request_error.reset();
+  submit(1, VIRTIO_BLK_T_IN);
+  submit_write(2, 'b');
+  submit_write(3, 'c', kBlockBytes);
+  submit(4, VIRTIO_BLK_T_FLUSH);
+  EXPECT_THAT(collect_completions(), UnorderedElementsAre("3", "4"));
+  EXPECT_THAT(collect_completions(0, 2s), ElementsAre("0", "1", "2"));
+  EXPECT_EQ(get_bytes(get_buffer(1)).front(), std::byte{'a'});
+  EXPECT_EQ(get_stored_letter(), 'b');
+}
+
+TEST_F(VhostUserTest, SocketKeepsItsPathIfTheGatewaysDirectoryChanges) {
+  const std::string directory = std::exchange(options.socket_directory, "/nonexistent");
+  restart_gateway();
+  options.socket_directory = directory;
+  connect();
+  submit_write(0, 'a');
+  EXPECT_THAT(collect_completions(), ElementsAre("0"));
+}
+
 TEST_F(VhostUserTest, AnswersGetRingBaseOnlyOnceItsRequestsHaveCompleted) {
   cluster.stalled_name = "disk";
   submit_write(0, 'a');

@@ -92,7 +92,7 @@ void Virtqueue::stop() {
   inflight_record_ = {};
 }
 
-std::optional<DescriptorChain> Virtqueue::take_chain() {
+std::optional<DescriptorChain> Virtqueue::take_chain(bool may_take_new) {
   while (!repeated_heads_.empty()) {
     const uint16_t head = repeated_heads_.front();
     repeated_heads_.pop_front();
@@ -101,7 +101,8 @@ std::optional<DescriptorChain> Virtqueue::take_chain() {
     remove_inflight_head(head);
     mark_broken(chain.error());
   }
-  if (state_ != State::kRunning || !settings_.is_enabled || is_broken_) return std::nullopt;
+  if (!may_take_new || state_ != State::kRunning || !settings_.is_enabled || is_broken_)
+    return std::nullopt;
   Result<std::optional<DescriptorChain>> chain = take_new_chain();
   if (chain) return std::move(*chain);
   mark_broken(chain.error());

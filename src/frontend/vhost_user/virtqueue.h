@@ -53,7 +53,7 @@ class Virtqueue {
 
   // The next request: first those to be repeated, then new ones. If there is none, the guest kicks
   // for the next. After a malformed request, the queue takes no new one until it is started again.
-  std::optional<DescriptorChain> take_chain();
+  std::optional<DescriptorChain> take_chain(bool may_take_new);
   // Have take_chain return requests in flight again, the second in their original order.
   void repeat_chain(uint16_t head) { repeated_heads_.push_back(head); }
   void repeat_inflight_chains();
