@@ -68,10 +68,12 @@ void AdminService::handle_closed_connection(ConnectionId connection) {
 
 void AdminService::execute_waiting_calls() {
   if (context_.log.is_leadership_confirmed()) {
-    const Result<> verification = log_verifier_.check_log();
     const MonotonicTime now = context_.runtime.get_time();
     waiting_calls_.remove_if([&](const Call& call) {
-      const bool is_blocked = !verification && needs_verified_log(call.request);
+      const Result<> verification = needs_verified_log(call.request) ? log_verifier_.check_answers()
+                                    : call.request.has_list_servers() ? log_verifier_.check_cell()
+                                                                      : Result<>();
+      const bool is_blocked = !verification;
       // A change with a ticket may have been applied, or may still be, so it cannot be refused.
       if (is_blocked ? call.request.has_ticket() || now < call.arrival_time + kReconnectTimeout
                      : must_wait(call.request)) {

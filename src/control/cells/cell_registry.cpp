@@ -19,10 +19,12 @@ constexpr size_t kMaxListedNameCount = 5;
 }  // namespace
 
 void send_report_refusal(ConnectionTable& connections, ConnectionId connection,
-                         const proto::CellReport& report, const std::string& reason) {
+                         const proto::CellReport& report, const std::string& reason,
+                         bool is_removed) {
   proto::CellAnswer answer;
   answer.set_epoch(report.epoch());
   answer.set_error_message(reason);
+  answer.set_is_removed(is_removed);
   connections.send_message(connection, FrameType::kCellAnswer, answer);
 }
 
@@ -70,7 +72,11 @@ size_t CellRegistry::process_report(Cell& cell) {
   proto::CellReport report = std::exchange(cell.waiting_report, {}).value();
   if (const Result<> result = check_report(report, cell); !result) {
     cell.refusal = result.error().message;
-    send_report_refusal(context_.connections, cell.connection, report, cell.refusal);
+    const auto& records = context_.state.directory.cells;
+    const auto record = records.find(CellId{report.cell()});
+    const bool is_removed = record != records.end() && record->second.is_removed &&
+                            report.root_cluster_id() == context_.state.cluster_id;
+    send_report_refusal(context_.connections, cell.connection, report, cell.refusal, is_removed);
     return 0;
   }
   proto::CellAnswer answer;

@@ -12,7 +12,8 @@
 namespace buddy {
 
 void send_report_refusal(ConnectionTable& connections, ConnectionId connection,
-                         const proto::CellReport& report, const std::string& reason);
+                         const proto::CellReport& report, const std::string& reason,
+                         bool is_removed = false);
 
 // The root's side of cell_link.h. It admits the cells, and keeps the last report of each. Reports
 // are background work, so they wait behind the failovers of the root's own volumes.

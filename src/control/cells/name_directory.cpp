@@ -45,7 +45,11 @@ class NameTransaction {
     const NameHolder rival = find_rival(name);
     const std::vector<CellId> cells = directory_.list_other_former_cells(name, cell_);
     if (rival.status != NameStatus::kUnused || cells.empty()) return rival;
-    return {cells.front(), NameStatus::kTentative};
+    // Unless the directory was rebuilt, a missing entry proves that this volume was deleted.
+    const auto record = directory_.cells.find(cell_);
+    const bool was_released = record != directory_.cells.end() && record->second.has_listed_names &&
+                              get_recorded_status(name) == NameStatus::kUnused;
+    return {cells.front(), was_released ? NameStatus::kHeld : NameStatus::kTentative};
   }
 
   void apply_page(const proto::CellReport& report) {

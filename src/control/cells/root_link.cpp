@@ -76,6 +76,12 @@ void RootLink::send_report() {
   connection_->send_to_leader(FrameType::kCellReport, report_);
 }
 
+void RootLink::queue_root_cluster_id(uint64_t cluster_id) {
+  proto::LogEntry entry;
+  entry.set_join_root(cluster_id);
+  context_.queue.add_entry(std::move(entry));
+}
+
 void RootLink::handle_frame(const Frame& frame) {
   proto::CellAnswer answer;
   if (frame.type != FrameType::kCellAnswer || !frame.decode_message(answer) ||
@@ -84,6 +90,10 @@ void RootLink::handle_frame(const Frame& frame) {
   }
   if (std::exchange(refusal_, answer.error_message()) != refusal_ && !refusal_.empty())
     log_event(LogLevel::kWarning, "cell_report_refused", "reason=\"{}\"", refusal_);
+  if (answer.is_removed()) {
+    queue_root_cluster_id(0);
+    return send_report_after_append();
+  }
   if (!refusal_.empty()) {
     phase_ = Phase::kIdle;
     return timer_->start(kRetryInterval);
@@ -93,11 +103,7 @@ void RootLink::handle_frame(const Frame& frame) {
   // The sources may request a report.
   phase_ = Phase::kAwaitingAppend;
   bool has_queued = context_.state.root_cluster_id == 0;
-  if (has_queued) {
-    proto::LogEntry entry;
-    entry.set_join_root(answer.root_cluster_id());
-    context_.queue.add_entry(std::move(entry));
-  }
+  if (has_queued) queue_root_cluster_id(answer.root_cluster_id());
   for (ReportSource* source : sources_) has_queued |= source->handle_answer(report_, answer);
   if (has_queued) return send_report_after_append();
   become_idle(is_report_requested_ ? 0s : kIdleInterval);

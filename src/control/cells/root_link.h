@@ -33,6 +33,7 @@ class RootLink {
   void send_report_after_append();
   void become_idle(Duration report_delay);
   void send_report();
+  void queue_root_cluster_id(uint64_t cluster_id);
   void handle_frame(const Frame& frame);
 
   LeaderContext& context_;

@@ -37,6 +37,26 @@ Result<> LogVerifier::check_log() const {
                     disk_count_ - verified_count_, disk_count_);
 }
 
+Result<> LogVerifier::check_cell() const {
+  const ClusterState& state = context_.state;
+  if (count_cells(state, context_.log.get_options().cell_count) == 1 ||
+      state.is_restore_unconfirmed || is_bug_seeded("unaccepted_cell_answers")) {
+    return {};
+  }
+  if (state.get_cell() == kRootCell && state.disks_by_index.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no server has registered in cell 0: start its servers, or restore its "
+                      "backup if its control log was lost");
+  }
+  if (state.get_cell() != kRootCell && state.root_cluster_id == 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "cell 0 has not accepted the control log of cell {}, because that is new, "
+                      "replaces a lost one, or has been removed; see `buddy status`",
+                      state.get_cell());
+  }
+  return {};
+}
+
 void LogVerifier::trust_log() {
   if (check_log()) return;
   log_event(LogLevel::kWarning, "control_log_trusted", "term={}", context_.state.term);

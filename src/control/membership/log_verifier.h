@@ -28,6 +28,13 @@ class LogVerifier {
 
   // Fails with the remedy while too few processes have verified the log.
   Result<> check_log() const;
+  // In a cluster of several cells, fails while the log may be an empty replacement of a lost one,
+  // or is that of a removed cell. Its answers would contradict those of the other cells.
+  Result<> check_cell() const;
+  // Both checks, for the answers to clients and commands.
+  Result<> check_answers() const {
+    return check_cell().and_then([this] { return check_log(); });
+  }
   // An operator states that the log is current. That holds for the rest of the term.
   void trust_log();
 

@@ -105,7 +105,7 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
     push_route(VolumeId{id}, WorkClass::kRoutes);
   if (request.has_list_names_after()) {
     session.requested_page = request.list_names_after();
-    log_verifier_.check_log() ? add_requested_page(session) : schedule_deferred_lookups();
+    log_verifier_.check_answers() ? add_requested_page(session) : schedule_deferred_lookups();
   }
   // Each reply is then bounded by its request, and holds at most one page of names.
   flush_outbox(session);
@@ -116,7 +116,7 @@ void RouteService::answer_lookups(ConnectionId connection,
   const auto session_entry = sessions_.find(connection);
   if (session_entry == sessions_.end()) return;
   Session& session = session_entry->second;
-  const bool is_log_verified = log_verifier_.check_log().has_value();
+  const bool is_log_verified = log_verifier_.check_answers().has_value();
   for (const std::string& name : names) {
     const LookupVerdict verdict =
         is_log_verified ? judge_lookup(session, name, 0s) : LookupVerdict::kDefer;
@@ -198,7 +198,7 @@ void RouteService::schedule_deferred_lookups() {
 }
 
 void RouteService::answer_deferred_lookups() {
-  if (!log_verifier_.check_log()) return schedule_deferred_lookups();
+  if (!log_verifier_.check_answers()) return schedule_deferred_lookups();
   for (auto& [connection, session] : sessions_) {
     add_requested_page(session);
     auto& lookups = session.deferred_lookups;

@@ -240,7 +240,7 @@ struct ClusterState {
   SequenceRanges confirmed_name_ids;
   // The volumes from before a restore whose names another cell may have taken. See NameClaims.
   SequenceRanges tentative_name_ids;
-  // The root cell's cluster_id, or 0 until that cell has answered.
+  // The root cell's cluster_id, or 0 until that cell has accepted this one, and after its removal.
   uint64_t root_cluster_id = 0;
   CellDirectory directory;
   // The part of the zone budget that this cell may lease.

@@ -58,6 +58,10 @@ class CellTest : public testing::Test {
   // The root's answer to a client: "cell N", "any cell", "route", "unknown", "refused" or "no
   // answer".
   std::string look_up(const std::string& name) {
+    return look_up(name, cells.get_root().get_controller_addresses());
+  }
+
+  std::string look_up(const std::string& name, const std::vector<std::string>& controllers) {
     std::string answer = "no answer";
     proto::RouteRequest request;
     request.add_names(name);
@@ -72,7 +76,7 @@ class CellTest : public testing::Test {
                                              : "any cell";
     };
     connection = connect_controllers(
-        client_host, cells.get_root().get_controller_addresses(), Deployment::get_credential(),
+        client_host, controllers, Deployment::get_credential(),
         {.on_session_started =
              [&] { connection->send_to_leader(FrameType::kRouteRequest, request); },
          .on_frame = handle_frame});
@@ -316,8 +320,25 @@ TEST_F(CellTest, EmptyLogDoesNotPassForALostCell) {
   controller.start();
   cells.run_for(10s);
   ASSERT_TRUE(controller.is_leader());
+  EXPECT_EQ(look_up("a", {"replacement:7000"}), "no answer");
   EXPECT_EQ(look_up("a"), "cell 1");
   EXPECT_THAT(list_findings(0), HasSubstr("cell_silent"));
+}
+
+TEST_F(CellTest, EmptyRootDeniesNoName) {
+  ASSERT_TRUE(create(1, "a"));
+  SimulatedLog empty_log(cells.get_world());
+  SimulatedController controller(cells.get_world(), empty_log,
+                                 {.name = "replacement",
+                                  .controller_addresses = {"replacement:7000"},
+                                  .cell_count = 3,
+                                  .listen_address = "replacement:7000",
+                                  .credential = Deployment::get_credential(),
+                                  .position_path = "position"});
+  controller.start();
+  cells.run_for(10s);
+  ASSERT_TRUE(controller.is_leader());
+  EXPECT_EQ(look_up("a", {"replacement:7000"}), "no answer");
 }
 
 TEST_F(CellTest, CellFailsOverAndDeletesWithoutTheRoot) {
@@ -442,6 +463,17 @@ TEST_F(CellTest, RestoredCellYieldsANameThatAnotherCellHasTaken) {
   EXPECT_EQ(get_cell(create_written_volume(1, "new")), CellId{1});
 }
 
+TEST_F(CellTest, RestoredVolumeDoesNotMeetTheFormerClientsOfALaterOne) {
+  const VolumeId deleted = create_written_volume(1, "a");
+  const proto::AdminRequest backup = take_backup(1);
+  ASSERT_TRUE(remove(1, "a"));
+  create_written_volume(2, "a");
+  ASSERT_TRUE(cells.get_cell(2).execute_request(make_delete_request("a")));
+  restore(1, backup);
+  confirm_restore(1);
+  EXPECT_EQ(cells.get_cell(1).get_volume(deleted).name, fmt::format("superseded-{}", deleted));
+}
+
 TEST_F(CellTest, UnconfirmedRestoreKeepsTheNamesOfAbsentServers) {
   const proto::AdminRequest backup = take_backup(1);
   create_written_volume(1, "a");
@@ -479,7 +511,9 @@ TEST_F(CellTest, RestoredRootGrantsNoNameUntilEveryCellHasListedItsOwnOrIsRemove
   EXPECT_EQ(look_up("b"), "unknown");
   EXPECT_TRUE(create(1, "c"));
   start_controllers(2);
-  EXPECT_THAT(get_error_message(create(2, "d")), HasSubstr("cell 2 has been removed"));
+  cells.run_for(5s);
+  EXPECT_EQ(look_up("b", cells.get_cell(2).get_controller_addresses()), "no answer");
+  EXPECT_THAT(get_error_message(create(2, "d")), HasSubstr("has not accepted the control log"));
 }
 
 TEST_F(CellTest, OperatorDecidesBetweenTwoRestoredCellsAfterTheLossOfAllLogs) {

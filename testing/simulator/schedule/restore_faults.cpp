@@ -65,6 +65,7 @@ class ControlPlaneRestore {
   Result<> finish_restore() {
     RETURN_IF_ERROR(correct_server_modes());
     RETURN_IF_ERROR(confirm_restore());
+    RETURN_IF_ERROR(confirm_ambiguous_names());
     for (const auto& [id, name] : expected_names_) RETURN_IF_ERROR(confirm_volume(id, name));
     RETURN_IF_ERROR(delete_other_volumes());
     RETURN_IF_ERROR(restore_service(cluster_));
@@ -292,6 +293,26 @@ class ControlPlaneRestore {
       cluster_.run_for(kReportDelay);
       RETURN_IF_ERROR(cluster_.execute_request(make_confirmation()));
     }
+    return {};
+  }
+
+  // Only one cell is restored, so the other claim to such a name is that of a deleted volume.
+  Result<> confirm_ambiguous_names() {
+    if (cluster_.get_options().cell_count == 1) return {};
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    const auto reply = cluster_.execute_request(request);
+    RETURN_IF_ERROR(reply);
+    for (const proto::Finding& finding : reply->status().findings()) {
+      if (finding.code() != "ambiguous_name") continue;
+      for (const auto& [name, id] : cluster_.get_state().volume_ids) {
+        if (finding.message().find(fmt::format("'{}'", name)) != std::string::npos)
+          request.mutable_confirm_restore()->mutable_names()->add_names(name);
+      }
+    }
+    if (!request.has_confirm_restore()) return {};
+    ++observations_.counters["restore.ambiguous_name"];
+    RETURN_IF_ERROR(cluster_.execute_request(request));
     return {};
   }
 
