@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [intent records](damaged-last-batch.md#intent-records), a lone write takes two durable writes and 16 KiB on each member. Over NBD, a write at
+Since [intent records](damaged-last-batch.md#intent-records), a lone write took two durable writes and 16 KiB on each member. Over NBD, a write at
 depth 1 took 0.59 to 0.62 ms, against 0.35 to 0.41 ms in 0.1.0.
 
 ## The proposal
@@ -24,9 +24,20 @@ so extending the model to seals and segments was pointless.
 | The client reports its highest acknowledged sequence | Needs a surviving client |
 | A standing record announces that a volume's next batches have no records, until a seal withdraws it | Safe, because it waits in both cases. But killing all processes under load would then always need `vouch --force`, which today needs a torn write |
 | A record on only one member | The other member looks complete, and a vouch for it reverts the write |
-| The record replaces the trailer, for 12 KiB instead of 16 | The last header then has two copies instead of three, and two bad blocks hide a write. It saves 4 us |
 | The record is not durable, and relies on the batch's flush | A device with FUA makes only the batch durable |
-| **Keep the record and the trailer** | Chosen |
+| **Keep the record, and let it replace the trailer** | Chosen |
+
+## The record as the header's second copy
+
+A record already repeats the header, so the trailer of a small batch was a third copy. Without it, a lone write takes 12 KiB, and only 8 KiB of the log,
+which is what is later zeroed or cleaned. `LoneWritesKeepSmallStoreSmall` now writes 5.7 blocks per write instead of 6.7. The latency falls by at most 4 us.
+
+Hiding a write still takes damage to both of its device writes, and a stop within the 20 ms before the seal. In the log, that damage used to need the header and the trailer,
+and now needs only the header.
+
+Recovery takes a header from a record only if the batch's data is intact. It could also keep a sealed batch whose header and data are both lost, as a damaged block.
+That was left out, so that an erased batch has the same result as before: the copies are marked. Damage to just those two blocks, with a stop in the second before the next batch, now
+has that result too.
 
 ## What the record costs
 
@@ -36,8 +47,8 @@ These are the p50 of three runs on an idle machine, in us. The patterns alternat
 | each member writes | runs |
 | --- | --- |
 | A durable batch of 12 KiB | 168, 237, 204 |
-| The same and a durable record, as today | 215, 295, 256 |
-| A batch of 8 KiB and a record | 211, 292, 259 |
+| The same and a durable record | 215, 295, 256 |
+| A batch of 8 KiB and a record, as today | 211, 292, 259 |
 | The record, and linked to it the durable batch | 231, 335, 297 |
 | The batch, and linked to it the durable record | 236, 321, 296 |
 | Both without a flush, then `fdatasync` through io_uring | 283, 385, 323 |

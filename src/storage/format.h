@@ -242,7 +242,7 @@ Result<Superblock> decode_superblock(ByteSpan block, uint32_t max_version = kFor
 uint32_t get_envelope_version(ByteSpan bytes);
 
 // One durable log write: a block with this header, one data block per checksum, and a trailer that
-// repeats the first block. Version 3 omits the trailer if the next batch carries the header. The
+// repeats the first block. A batch without a trailer has its header carried by the next one. The
 // operations and the data blocks are two streams, so a group may continue in later batches.
 struct BatchHeader {
   struct Fields {

@@ -22,6 +22,10 @@ class LogReplay {
 
  private:
   struct Batch {
+    bool has_trailer() const {
+      return header.fields.next_location != location + 1 + header.checksums.size();
+    }
+
     Location location = 0;
     BatchHeader header;
     Buffer data;
@@ -31,8 +35,10 @@ class LogReplay {
   };
 
   std::optional<BatchHeader> decode_header(ByteSpan bytes) const;
-  std::optional<Batch> decode_batch(Location location, const Buffer& blocks,
+  std::optional<Batch> decode_batch(Buffer header_block, Location location, const Buffer& blocks,
                                     uint64_t batch_number) const;
+  std::optional<Batch> find_batch(Location location, const Buffer& blocks,
+                                  uint64_t batch_number) const;
   bool has_header_above(const Buffer& blocks, uint64_t BatchHeader::Fields::*field,
                         uint64_t batch_number) const;
   bool is_torn(const Batch& batch, bool is_unreadable_torn = false) const;
@@ -50,6 +56,7 @@ class LogReplay {
   uint64_t sealed_batch_end_ = 0;
   // The operations in the last session's intent records, by batch number.
   std::map<uint64_t, std::vector<Operation>> intents_;
+  std::vector<Buffer> intent_blocks_;  // Of any session.
   std::deque<Batch> unapplied_batches_;
   std::set<Location> unreadable_locations_;
   // The unapplied parts of the two streams, and the session that wrote them.
@@ -71,30 +78,44 @@ std::optional<BatchHeader> LogReplay::decode_header(ByteSpan bytes) const {
   return header;
 }
 
-// `blocks` reach from `location` to the end of its segment.
-std::optional<LogReplay::Batch> LogReplay::decode_batch(Location location, const Buffer& blocks,
+// Looks for the batch's header in `header_block`, which may carry it behind later ones. `blocks`
+// reach from `location` to the end of its segment.
+std::optional<LogReplay::Batch> LogReplay::decode_batch(Buffer header_block, Location location,
+                                                        const Buffer& blocks,
                                                         uint64_t batch_number) const {
-  const uint64_t block_count = blocks.size() / kBlockBytes;
-  for (uint64_t index = 0; index < block_count; ++index) {
-    Buffer bytes = get_block(blocks, index);
-    std::optional<BatchHeader> header = decode_header(bytes.span());
-    while (header && header->fields.batch_number > batch_number) {
-      bytes = bytes.slice(header->get_encoded_bytes(), bytes.size() - header->get_encoded_bytes());
-      header = decode_header(bytes.span());
-    }
-    if (!header || header->fields.batch_number != batch_number ||
-        header->data_offset_blocks + header->checksums.size() > block_count) {
-      continue;
-    }
-    Batch batch{location, *header,
-                blocks.slice(header->data_offset_blocks * kBlockBytes,
-                             header->checksums.size() * kBlockBytes),
-                bytes.slice(0, header->get_encoded_bytes()), index > 0};
+  const bool is_first_copy = header_block.data() == blocks.data();
+  Buffer bytes = std::move(header_block);
+  std::optional<BatchHeader> header = decode_header(bytes.span());
+  while (header && header->fields.batch_number > batch_number) {
+    bytes = bytes.slice(header->get_encoded_bytes(), bytes.size() - header->get_encoded_bytes());
+    header = decode_header(bytes.span());
+  }
+  if (!header || header->fields.batch_number != batch_number ||
+      header->data_offset_blocks + header->checksums.size() > blocks.size() / kBlockBytes) {
+    return std::nullopt;
+  }
+  return Batch{location, *header,
+               blocks.slice(header->data_offset_blocks * kBlockBytes,
+                            header->checksums.size() * kBlockBytes),
+               bytes.slice(0, header->get_encoded_bytes()), !is_first_copy};
+}
+
+std::optional<LogReplay::Batch> LogReplay::find_batch(Location location, const Buffer& blocks,
+                                                      uint64_t batch_number) const {
+  for (uint64_t index = 0; index < blocks.size() / kBlockBytes; ++index) {
+    std::optional<Batch> batch =
+        decode_batch(get_block(blocks, index), location, blocks, batch_number);
     // An earlier session may have left the trailer of a torn batch with this number.
-    if (batch.needs_repair && !superblock_.find_session(batch_number) &&
-        is_torn(batch, /*is_unreadable_torn=*/true))
-      continue;
-    return batch;
+    if (batch && (!batch->needs_repair || superblock_.find_session(batch_number) ||
+                  !is_torn(*batch, /*is_unreadable_torn=*/true))) {
+      return batch;
+    }
+  }
+  // Only its data shows that the batch of an intent record has reached the log.
+  for (const Buffer& record : intent_blocks_) {
+    std::optional<Batch> batch = decode_batch(record, location, blocks, batch_number);
+    if (batch && !batch->has_trailer() && !is_torn(*batch, /*is_unreadable_torn=*/true))
+      return batch;
   }
   return std::nullopt;
 }
@@ -145,7 +166,8 @@ Task<> LogReplay::read_seal_and_intents() {
       decode_log_seal(get_block(blocks, kSealLocation).span(), superblock_.log_secret);
   if (seal && seal->session == superblock_.session) sealed_batch_end_ = seal->durable_batch_end;
   for (const Location location : kIntentLocations) {
-    std::optional<BatchHeader> header = decode_header(get_block(blocks, location).span());
+    const Buffer& block = intent_blocks_.emplace_back(get_block(blocks, location));
+    std::optional<BatchHeader> header = decode_header(block.span());
     if (!header || header->fields.session != superblock_.session) continue;
     sealed_batch_end_ = std::max(sealed_batch_end_, header->fields.durable_batch_end);
     intents_[header->fields.batch_number] = std::move(header->operations);
@@ -163,7 +185,7 @@ Task<ReplayedLog> LogReplay::replay_batches() {
       const std::vector<Location> unreadable = co_await engine_.device.read(location, blocks);
       unreadable_locations_.insert(unreadable.begin(), unreadable.end());
     }
-    std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
+    std::optional<Batch> batch = find_batch(location, blocks, batch_number);
     if (!batch) {
       // Without the batch's header, only the rest of its segment can be searched for later ones.
       const bool is_sealed = batch_number < sealed_batch_end_;
@@ -255,9 +277,7 @@ Task<> LogReplay::apply_oldest_batch() {
       copy_bytes(log_.last_header.span(), end);
     co_await engine_.device.write_if_space(batch.location, block.span());
   }
-  const bool has_one_header_block =
-      header.fields.next_location == batch.location + 1 + header.checksums.size();
-  log_.last_header = has_one_header_block ? batch.encoded_header : Buffer();
+  log_.last_header = batch.has_trailer() ? Buffer() : batch.encoded_header;
   log_.end.location = header.fields.next_location;
   ++log_.end.batch_number;
   const SegmentIndex segment = engine_.geometry.get_segment(log_.end.location);

@@ -10,7 +10,7 @@ struct ReplayedLog {
   LogCursor end;
   // From the superblock's log_start through `end`.
   std::deque<SegmentIndex> segments;
-  // The encoding of the last batch's header, unless that has a second copy.
+  // The encoding of the last batch's header, unless that batch has a trailer.
   Buffer last_header;
   // The existing copies for which CopyState::is_truncated must be set.
   std::map<VolumeId, Truncation> truncations;

@@ -14,12 +14,8 @@ constexpr size_t kMaxWrites = kIntentLocations.size();
 constexpr uint64_t kMinBatchSpaceBlocks = 3;
 // Batches are small if they have at most this many blocks on average.
 constexpr uint64_t kSmallBatchBlocks = 16;
-
-// Includes the padding. No batch may rely on its successor for the header's second copy: it is
-// acknowledged before that exists, and a log whose last header is lost just appears to be shorter.
-uint64_t count_trailer_blocks(const BatchHeader& header) {
-  return header.checksums.empty() ? kMinBatchSpaceBlocks - 1 : 1;
-}
+// Of a header that the next batch must carry.
+constexpr size_t kMaxCarriedHeaderBytes = 512;
 
 // A batch with data may complete a mutation that began in an earlier one.
 bool needs_seal(const BatchHeader& header) {
@@ -51,6 +47,8 @@ LogWriter::LogWriter(Runtime& runtime, Device& device, const Geometry& geometry,
 void LogWriter::start(const Superblock& superblock, LogCursor end,
                       std::deque<SegmentIndex> segments, Buffer last_header) {
   submitted_header_ = std::move(last_header);
+  // A longer one is from version 3.
+  carried_header_bytes_ = std::min(submitted_header_.size(), kMaxCarriedHeaderBytes);
   log_secret_ = superblock.log_secret;
   session_ = superblock.session;
   sealer_ = std::make_unique<LogSealer>(runtime_, device_, superblock,
@@ -61,8 +59,21 @@ void LogWriter::start(const Superblock& superblock, LogCursor end,
   durable_position_ = confirmed_position_ = end.position;
 }
 
-size_t LogWriter::get_free_bytes(const Batch& batch) {
-  return kBlockBytes - batch.header.get_encoded_bytes();
+size_t LogWriter::get_free_bytes(const Batch& batch) const {
+  return kBlockBytes - batch.header.get_encoded_bytes() - carried_header_bytes_;
+}
+
+// Includes the padding. A batch is acknowledged before its successor exists, and a log whose last
+// header is lost just appears to be shorter. So only an intent record can stand in for the trailer,
+// until the next batch of the segment carries the header.
+uint64_t LogWriter::count_trailer_blocks(const Batch& batch) const {
+  const BatchHeader& header = batch.header;
+  if (header.checksums.empty()) return kMinBatchSpaceBlocks - 1;
+  const bool has_successor = geometry_.get_remaining_blocks(batch.location) >=
+                             1 + header.checksums.size() + kMinBatchSpaceBlocks;
+  return batch.needs_intent && has_successor && header.get_encoded_bytes() <= kMaxCarriedHeaderBytes
+             ? 0
+             : 1;
 }
 
 uint64_t LogWriter::get_free_blocks(const Batch& batch) const {
@@ -124,8 +135,10 @@ LogCursor LogWriter::close_batch() {
   Batch& batch = batches_.back();
   BatchHeader& header = batch.header;
   const uint64_t remaining_blocks = geometry_.get_remaining_blocks(cursor_.location);
-  const uint64_t block_count = 1 + header.checksums.size() + count_trailer_blocks(header);
-  appended_blocks_ += count_trailer_blocks(header);
+  const uint64_t trailer_blocks = count_trailer_blocks(batch);
+  const uint64_t block_count = 1 + header.checksums.size() + trailer_blocks;
+  appended_blocks_ += trailer_blocks;
+  carried_header_bytes_ = trailer_blocks == 0 ? header.get_encoded_bytes() : 0;
   const uint64_t small_batch_count =
       std::max(geometry_.get_segment_blocks() / kSmallBatchBlocks, kSmallBatchBlocks);
   if (++segment_batch_count_ == small_batch_count) {
@@ -167,13 +180,13 @@ Task<> LogWriter::write_batch(Batch& batch) {
   batch.header.fields.durable_batch_end = durable_batch_end_;
   confirmed_position_ = durable_position_;
   // The rest of the block repeats the preceding headers, which restores those of a damaged range.
-  const ByteSpan previous_headers =
-      submitted_header_.span().first(std::min(submitted_header_.size(), get_free_bytes(batch)));
+  const ByteSpan previous_headers = submitted_header_.span().first(
+      std::min(submitted_header_.size(), kBlockBytes - batch.header.get_encoded_bytes()));
   const Buffer header = encode_batch_header(batch.header, log_secret_, previous_headers);
   submitted_header_ = header;
   std::vector<Buffer> buffers(1, header);
   buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
-  buffers.insert(buffers.end(), count_trailer_blocks(batch.header), header);
+  buffers.insert(buffers.end(), count_trailer_blocks(batch), header);
   Task<> write = device_.write(batch.location, std::move(buffers),
                                /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
   if (batch.needs_intent) {

@@ -24,7 +24,7 @@ class LogWriter {
             std::function<void()> on_durable);
 
   // Continues at `end`. `segments` are those from the superblock's log_start through `end`, and
-  // last_header is the encoding of the last batch's header if that has no second copy yet.
+  // last_header is the encoding of the last batch's header if that has no trailer.
   void start(const Superblock& superblock, LogCursor end, std::deque<SegmentIndex> segments,
              Buffer last_header);
 
@@ -83,8 +83,10 @@ class LogWriter {
     StorePosition previous_position = 0;
   };
 
-  static size_t get_free_bytes(const Batch& batch);
+  // These two are for the open batch.
+  size_t get_free_bytes(const Batch& batch) const;
   uint64_t get_free_blocks(const Batch& batch) const;
+  uint64_t count_trailer_blocks(const Batch& batch) const;
   Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
   void submit_batches();
   Task<> write_batch(Batch& batch);
@@ -105,6 +107,8 @@ class LogWriter {
   uint64_t segment_batch_count_ = 0;
   // The first block of the last submitted batch.
   Buffer submitted_header_;
+  // The header of the last closed batch, if that has no trailer. The next one leaves room for it.
+  size_t carried_header_bytes_ = 0;
   // The batches from durable_batch_end_ on: first the submitted ones, last the open one.
   std::deque<Batch> batches_;
   size_t submitted_count_ = 0;

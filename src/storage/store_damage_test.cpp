@@ -449,6 +449,65 @@ TEST_F(StoreDamageTest, HeaderOfUnconfirmedBatchHasSecondCopy) {
   EXPECT_EQ(store->get_position(), position);
 }
 
+TEST_F(StoreDamageTest, LoneWriteTakesThreeBlocks) {
+  const uint64_t written_bytes = get_metric("written_bytes_total");
+  write_blocks(kVolume, 3, 1);
+  wait_until_durable();
+  EXPECT_EQ(get_metric("written_bytes_total") - written_bytes, 3 * kBlockBytes);
+}
+
+// An opening replaces the session of the intent record before a later batch carries the header.
+TEST_F(StoreDamageTest, HeaderWithoutTrailerSurvivesDamageAfterInterruptedOpening) {
+  const StorePosition position = store->get_position();
+  const Location location = find_batch(2);
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  get_disk().set_conditions({.minimum_latency = 1ms, .maximum_latency = 1ms});
+  for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
+    store.reset();
+    get_disk().restore_snapshot(snapshot);
+    start_opening();
+    world.run_for(delay);
+    lose_power();
+    zero_locations(location, 1);
+    ASSERT_TRUE(open_store()) << delay.count();
+    EXPECT_EQ(store->get_position(), position) << delay.count();
+    EXPECT_FALSE(store->find_copy(kVolume)->is_truncated) << delay.count();
+  }
+}
+
+TEST_F(StoreDamageTest, FullHeaderCarriesThatOfBatchWithoutTrailer) {
+  format_store(kGiB);
+  write_blocks(kVolume, 0, 1);
+  wait_until_durable();
+  for (uint64_t block = 1; block < 200; ++block) write_blocks(kVolume, block, 1);
+  world.run_for(2s);
+  const StorePosition position = store->get_position();
+  zero_locations(find_batch(0), 1);
+  for (const Location location : kIntentLocations) zero_locations(location, 1);
+  ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+  EXPECT_EQ(store->get_position(), position);
+}
+
+TEST_F(StoreDamageTest, LossOfAnyTwoBlocksOfLastWriteLeavesNoSilentGap) {
+  world.run_for(30ms);
+  const Sequence sequence = store->find_copy(kVolume)->get_last_sequence();
+  std::vector<Location> locations(kIntentLocations.begin(), kIntentLocations.end());
+  locations.insert(locations.end(), {kSealLocation, find_batch(2), find_batch(2) + 1});
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  for (const Location first : locations) {
+    for (const Location second : locations) {
+      store.reset();
+      get_disk().restore_snapshot(snapshot);
+      zero_locations(first, 1);
+      zero_locations(second, 1);
+      ASSERT_TRUE(open_store());
+      const CopyState& copy = *store->find_copy(kVolume);
+      EXPECT_TRUE(copy.get_last_sequence() == sequence || copy.is_truncated)
+          << first << " " << second;
+    }
+  }
+}
+
 TEST_F(StoreDamageTest, LaterBatchRestoresHeadersOfDamagedRange) {
   world.run_for(2s);
   const StorePosition position = store->get_position();
@@ -497,7 +556,9 @@ TEST_F(StoreDamageTest, LostBatchHeaderFailsOpening) {
 TEST_F(StoreDamageTest, LostLastBatchOfEarlierSessionFailsOpening) {
   restart_after_power_loss();
   world.run_for(1ms);
-  for (const uint64_t offset : {0, 2}) corrupt_location(find_batch(2) + offset);
+  // Its header, the next batch that carries it, and the intent records.
+  zero_locations(find_batch(2), 5);
+  for (const Location location : kIntentLocations) corrupt_location(location);
   expect_open_failure(ErrorCode::kDamaged, "durable log batch");
 }
 

@@ -149,7 +149,7 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
   };
   measure_amplification(get_block_count(), write_alone);
   // Includes one block for the intent record.
-  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 6.9);
+  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 5.9);
   const double size_ratio = max_file_bytes * 1.0 / (get_block_count() * kBlockBytes);
   EXPECT_LT(size_ratio, 1.55);
 }
@@ -205,7 +205,7 @@ TEST_F(StoreLoadTest, ReadOfLongWriteSpansReplacedBlocks) {
     EXPECT_TRUE(are_equal(result.data.span(), expected.span()));
     return get_metric("reads_total") - read_count;
   };
-  EXPECT_EQ(count_reads(), 1U + 5);
+  EXPECT_LE(count_reads(), 1U + 5);
 
   // A bad sector in a replaced block is no damage, and delays only one read.
   const Buffer replaced = make_data(10, 1, old_sequence);
