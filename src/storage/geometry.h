@@ -97,8 +97,7 @@ class Geometry {
     const uint64_t record_count =
         std::max(live_blocks, index_blocks_ / kMetadataCopies * max_page_records_ / 2);
     const uint64_t usual_count = max_page_records_ * max_page_records_;
-    const uint64_t small_count =
-        std::max({record_count / kLiveBlocksPerLogBlock, usual_count / 16, max_page_records_});
+    const uint64_t small_count = std::max(record_count / kLiveBlocksPerLogBlock, kSmallStoreBlocks);
     return std::max(std::min(small_count, usual_count), record_count / kMaxShardCount);
   }
 
