@@ -1,6 +1,7 @@
 """A cell without its control plane affects no guest of another cell."""
 
 import json
+import subprocess
 import time
 from pathlib import Path
 
@@ -121,6 +122,9 @@ def test_lost_cell_is_removed_and_its_guest_cannot_write_to_the_next_volume(clus
             assert not guest.write(0x22)
         cluster.run("volume", "unlock", "disk1", "--force")
         assert try_write(gateway.get_uri("disk1"), 0x33)
+        listing = subprocess.run(["nbdinfo", "--list", "--no-content", cluster.get_uri("")],
+                                 capture_output=True, text=True)
+        assert 'export="disk0"' in listing.stdout, listing.stderr
         cluster.run("cluster", "restart", "--dir", cluster.directory, "gateway-1")
         cluster.run("budget", "set", "--server", "7MiB/s")
         assert cluster.run_json("status", "--wait", "30s")["verdict"] == "healthy"

@@ -138,6 +138,20 @@ def test_connection_outlasts_its_process(cluster, disk):
         cluster.wait_for_roles("disk")
 
 
+@pytest.mark.parametrize("export", ["disk+ro", "disk@base"])
+def test_reader_is_not_continued_in_another_cluster(create_cluster, export):
+    clusters = [create_cluster("--servers", 2) for _ in range(2)]
+    for cluster, value in zip(clusters, (b"a", b"b")):
+        cluster.create_volume("disk")
+        cluster.write_volume("disk", value * len(BLOCK))
+        cluster.run("snapshot", "create", "disk@base")
+    with Gateway(clusters[0]) as gateway, RawClient(gateway.address) as reader:
+        assert reader.open_export(export)
+        gateway.join_cluster(clusters[1])
+        gateway.replace()
+        assert reader.count_remaining_bytes() == 0
+
+
 @pytest.mark.shared_cluster
 def test_detached_client_is_not_continued_beside_its_namesake(cluster, gateway):
     with RawClient(gateway.address) as detached:

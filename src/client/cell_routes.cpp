@@ -173,6 +173,12 @@ void CellRoutes::finish_lookup(uint64_t number, Result<proto::Route> result) {
 }
 
 void CellRoutes::list_names(ListCallback callback) {
+  // A cell that has been removed since would fail every listing.
+  if (has_several_cells() && options_.reload_cells) {
+    for (const auto& [cell, addresses] : options_.reload_cells().value_or(CellAddresses())) {
+      if (addresses.empty()) options_.cells[cell].clear();
+    }
+  }
   continue_listing(std::make_shared<Listing>(Listing{std::move(callback)}));
 }
 

@@ -59,9 +59,11 @@ class ConnectionReceiver::Adoption {
   void open_export() {
     if (failure_) return request_group();
     if (group_.name.is_snapshot()) {
-      // This only connects. The name may mean another snapshot by now, or none.
       return context_.snapshots.look_up_snapshot(
-          group_.name.path, lifetime_->guard([this](const auto&) { request_group(); }));
+          group_.name.path, lifetime_->guard([this](const Result<SnapshotInfo>& snapshot) {
+            if (!snapshot) return handle_open_error(snapshot.error());
+            check_snapshot(*snapshot);
+          }));
     }
     context_.client.reopen_volume(
         group_.name.path, VolumeId{announced_.volume()},
@@ -69,6 +71,17 @@ class ConnectionReceiver::Adoption {
           if (!volume) return handle_open_error(volume.error());
           inspect_table(*volume);
         }));
+  }
+
+  // Other clusters use the same volume identifiers and sequences.
+  void check_snapshot(const SnapshotInfo& snapshot) {
+    const ExportIdentity expected{announced_.snapshot().id(), VolumeId{announced_.volume()},
+                                  announced_.snapshot().sequence()};
+    if (get_export_identity(group_.name.path, snapshot) != expected) {
+      return handle_open_error({ErrorCode::kNotFound, "the snapshot has been deleted"});
+    }
+    snapshot_ = snapshot;
+    request_group();
   }
 
   // The answer shows that the primary serves, and has the version for the renewal.
@@ -122,9 +135,7 @@ class ConnectionReceiver::Adoption {
 
   void start_group() {
     if (group_.name.is_snapshot()) {
-      group_.data = context_.snapshots.open_snapshot({VolumeId{announced_.volume()},
-                                                      announced_.snapshot().sequence(),
-                                                      announced_.snapshot().size_bytes()});
+      group_.data = context_.snapshots.open_snapshot(snapshot_);
     } else {
       group_.data = group_.volume->create_view(
           {group_.attachment ? group_.attachment->generation() : 0, group_.rollback_count});
@@ -156,6 +167,7 @@ class ConnectionReceiver::Adoption {
   GatewayContext& context_;
   const proto::AnnouncedGroup announced_;
   ConnectionGroup group_;
+  SnapshotInfo snapshot_;
   std::vector<ReplacementRecord> connections_;
   MonotonicTime request_time_;
   bool has_ended_ = false;  // In the predecessor.

@@ -21,7 +21,7 @@ proto::AnnouncedGroup describe_group(const ConnectionGroup& group) {
     const SnapshotInfo& info = dynamic_cast<const OpenSnapshot&>(*group.data).get_snapshot_info();
     announced.set_volume(to_integer(info.volume));
     announced.mutable_snapshot()->set_sequence(info.sequence);
-    announced.mutable_snapshot()->set_size_bytes(info.size_bytes);
+    announced.mutable_snapshot()->set_id(get_export_identity(group.name.path, info).random_id);
   } else {
     announced.set_volume(to_integer(group.volume->get_info().id));
     announced.set_cluster_id(group.volume->get_info().cluster_id);
