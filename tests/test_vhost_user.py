@@ -173,13 +173,15 @@ def test_replacement_keeps_every_connection_as_it_is(cluster, gateway, exit_stac
 
 
 @shared_cluster
-def test_bench_verifies_its_load_through_a_replacement(cluster, gateway, scratch_directory):
+def test_overlapping_requests_keep_their_order_through_a_replacement(cluster, gateway,
+                                                                     scratch_directory):
+    cluster.create_volume("small", "2M")
     endpoints = scratch_directory / "endpoints"
-    endpoints.write_text(f"disk={attach_socket(cluster, gateway.name)}")
-    with start_tool(BUDDY, "--config", cluster.config, "bench", "--volume", "disk", "--force",
+    endpoints.write_text(f"small={attach_socket(cluster, gateway.name, volume_name='small')}")
+    with start_tool(BUDDY, "--config", cluster.config, "bench", "--volume", "small", "--force",
                     "--gateway", "vhost-user", "--endpoints", endpoints, "--profile", "mixed",
-                    "--queue-depth", "32", "--duration", "2") as bench:
-        wait_until(lambda: get_client(cluster), "the bench has the volume")
+                    "--pattern", "random", "--queue-depth", "100", "--duration", "4") as bench:
+        wait_until(lambda: get_client(cluster, "small"), "the bench has the volume")
         while bench.poll() is None:
             gateway.replace()
         assert bench.returncode == 0

@@ -135,7 +135,7 @@ void BlockDevice::replace_closed_export() {
 
 void BlockDevice::serve_queues() {
   for (size_t count = 0; count < kMaxBatchRequestCount; ++count) {
-    if (!(is_refused() || has_open_export()) || memory_.is_awaiting_log()) return;
+    if (!(is_refused() || has_open_export()) || is_suspended_ || memory_.is_awaiting_log()) return;
     if ((!next_request_ && !take_request()) || !next_request_ || memory_.has_faulted()) return;
     if (!is_refused() && !export_->try_admit(next_request_->parsed.block)) return;
     submit_request(std::move(*next_request_));
@@ -145,8 +145,7 @@ void BlockDevice::serve_queues() {
 }
 
 bool BlockDevice::take_request() {
-  const bool may_take_new =
-      submitted_requests_.size() - free_tags_.size() + held_requests_.size() < kMaxRequestCount;
+  const bool may_take_new = count_submitted_requests() + held_requests_.size() < kMaxRequestCount;
   has_reached_request_limit_ |= !may_take_new;
   while (!awake_queues_.empty()) {
     Virtqueue* queue = awake_queues_.front();

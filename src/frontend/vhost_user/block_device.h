@@ -39,6 +39,10 @@ class BlockDevice {
   void notify_guest();
   // The attachment has ended.
   void refuse_requests(const Error& reason);
+  // Submits no further request. A repeated one could see the effect of a later one, so a
+  // replacement leaves only unsubmitted and held requests to the next process.
+  void suspend_requests() { is_suspended_ = true; }
+  bool is_quiescent() const { return !has_open_export() || count_submitted_requests() == 0; }
   // Leaves the requests in flight to another device, and accesses the memory no more.
   void stop();
   // Both as in ExportConnection, directly after the constructor and directly before `stop`.
@@ -70,6 +74,7 @@ class BlockDevice {
     bool is_waiting = false;  // For hold_timer_.
   };
 
+  size_t count_submitted_requests() const { return submitted_requests_.size() - free_tags_.size(); }
   void schedule_service() { service_timer_->start(Duration::zero()); }
   void run_service();
   void create_export();
@@ -91,6 +96,7 @@ class BlockDevice {
   const Peer peer_;
   const Handlers handlers_;
   State state_ = State::kServing;
+  bool is_suspended_ = false;
 
   std::map<uint32_t, Virtqueue> queues_;
   std::deque<Virtqueue*> awake_queues_;

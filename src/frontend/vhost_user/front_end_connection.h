@@ -30,9 +30,8 @@ class FrontEndConnection final : public TransferableConnection {
 
   // Whether it is open, and no ConnectionGroup or open in progress stands for it.
   bool is_outside_group() const;
-  // The successor repeats the requests in flight, so a transfer waits for none.
-  void suspend_requests() override {}
-  bool is_quiescent() const override { return true; }
+  void suspend_requests() override { device_->suspend_requests(); }
+  bool is_quiescent() const override { return device_ == nullptr || device_->is_quiescent(); }
   std::optional<ReplacementRecord> try_transfer(EventLoop& loop) override;
   // Call it directly after the constructor, which has got the record's first descriptor. `group`
   // may be null.
