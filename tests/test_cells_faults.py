@@ -110,7 +110,7 @@ def remove_second_cell(cluster):
 
 
 def test_lost_cell_is_removed_and_its_guest_cannot_write_to_the_next_volume(cluster):
-    with Gateway(cluster) as gateway:
+    with Gateway(cluster) as gateway, Gateway(cluster, name="running") as running:
         with start_qemu_io(gateway.get_qemu_options("disk1", 2)) as guest:
             assert guest.write(0x11)
             gateway.kill()
@@ -122,7 +122,8 @@ def test_lost_cell_is_removed_and_its_guest_cannot_write_to_the_next_volume(clus
             assert not guest.write(0x22)
         cluster.run("volume", "unlock", "disk1", "--force")
         assert try_write(gateway.get_uri("disk1"), 0x33)
-        listing = subprocess.run(["nbdinfo", "--list", "--no-content", cluster.get_uri("")],
+        running.join_cluster(cluster)
+        listing = subprocess.run(["nbdinfo", "--list", "--no-content", running.get_uri("")],
                                  capture_output=True, text=True)
         assert 'export="disk0"' in listing.stdout, listing.stderr
         cluster.run("cluster", "restart", "--dir", cluster.directory, "gateway-1")

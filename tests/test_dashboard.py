@@ -7,7 +7,7 @@ import re
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from harness import SECTOR, wait_until
+from harness import SECTOR, connect_uri, wait_until
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 from verified_load import create_volumes
@@ -166,6 +166,28 @@ def test_search_lists_the_exact_name_first_and_finds_zones(create_cluster):
         page.search("ZONE-2")
         page.wait_for_text("servers", "contains ZONE-2\n")
         assert re.findall(r"server-\d", page.get_text("servers")) == ["server-2"]
+
+
+def test_page_finds_the_busiest_volume_and_its_attachment(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    for name in ("idle", "disk"):
+        cluster.create_volume(name)
+    uri = cluster.run_json("volume", "attach", "disk", "--name", "vm1")["uri"]
+    with open_browser() as page, connect_uri(uri) as guest:
+        def wait_under_load(text):
+            wait_until(lambda: guest.pread(512, 0) and text in page.get_text("traffic"), text)
+
+        page.open(cluster, "controller-1")
+        wait_under_load("disk\tserver-")
+        assert "idle" not in page.get_text("traffic")
+        page.search("disk")
+        wait_under_load("vm1\tgateway-1")
+        page.save_screenshot("guests")
+        page.search("gateway-1")
+        page.wait_for_text("volumes", "attached at gateway-1\n")
+        assert page.get_volume_rows() == [["disk", "healthy"]]
+        cluster.kill("controller-1")
+        page.wait_for_text("traffic", "Unknown")
 
 
 def test_unavailable_volumes_precede_degraded_ones_and_have_their_own_chart(create_cluster):

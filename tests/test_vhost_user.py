@@ -22,8 +22,8 @@ BLOCK = 4 * KIB
 shared_cluster = pytest.mark.shared_cluster
 
 
-def get_client(cluster):
-    (attachment,) = cluster.get_volume("disk")["attachments"]
+def get_client(cluster, volume_name="disk"):
+    (attachment,) = cluster.get_volume(volume_name)["attachments"]
     return attachment["client"]
 
 
@@ -151,16 +151,21 @@ def test_replacement_keeps_every_connection_as_it_is(cluster, gateway, exit_stac
     assert {write_block(front_end) for front_end in (running, stopped, draining, detached)} == {0}
     stopped.stop_queue()
     cluster.run("volume", "detach", "disk", "detached")
+    gateway.replace()
     cluster.run("volume", "limit", "disk", "--bandwidth", "256K")
-    zeroing = draining.submit(vhost_user.WRITE_ZEROES, data=struct.pack("QII", 2048, 100_000, 0))
-    assert draining.wait_for_result(zeroing, 0.2) is None
+    # The old process finishes the first, and passes the second on with the unfinished drain.
+    zeroings = [draining.submit(vhost_user.WRITE_ZEROES, data=struct.pack("QII", 2048, 100_000, 0))
+                for _ in range(2)]
+    assert draining.wait_for_result(zeroings[0], 0.2) is None
     draining.send(vhost_user.GET_VRING_BASE, bytes(8))
-    for _ in range(2):
-        gateway.replace()
-    assert not select.select([draining.socket], [], [], 0)[0]
+    old_process = gateway.start_replacement()
+    assert not select.select([draining.socket], [], [], 1)[0]
+    assert old_process.poll() is None
     cluster.run("volume", "limit", "disk", "--bandwidth", "0")
-    assert draining.receive()[0] == struct.pack("II", 0, 2)
-    assert draining.wait_for_result(zeroing) == (vhost_user.STATUS_OK, b"")
+    assert old_process.wait(timeout=60) == 0
+    assert draining.receive()[0] == struct.pack("II", 0, 3)
+    for zeroing in zeroings:
+        assert draining.wait_for_result(zeroing) == (vhost_user.STATUS_OK, b"")
     for front_end in (stopped, draining, unstarted):
         front_end.start_queue()
     for front_end in (running, stopped, draining, unstarted,

@@ -23,6 +23,8 @@ std::string get_subject_volume(const Request& request) {
       return request.show_volume().name();
     case Request::kCheckSockets:
       return request.check_sockets().name();
+    case Request::kListGuests:
+      return request.list_guests().name();
     case Request::kResizeVolume:
       return request.resize_volume().name();
     case Request::kDeleteVolume:

@@ -313,15 +313,26 @@ class ShowCommand : public VolumeCommand {
       result = get_client().change_attachments(name_, inspection, kInspectionTimeout);
     }
     const proto::AttachmentTable* table = result ? &result->table() : nullptr;
+    const Result<proto::GuestList> guests = list_guests();
     if (!is_json()) {
       print_volume(volume, get_client().has_several_cells(), summarize_attachments(table));
       if (table != nullptr) print_attachments(*table);
+      print_guests(guests);
       return {};
     }
     nlohmann::ordered_json json = convert_to_json(volume);
     add_attachments_json(table, json);
+    json["guests"] = guests ? convert_to_json(*guests)["guests"] : nullptr;
     print_json(json);
     return {};
+  }
+
+  Result<proto::GuestList> list_guests() {
+    // Only a silent gateway takes this long, and the rest of the output is of use without it.
+    constexpr Duration kGatewayTimeout = 500ms;
+    proto::AdminRequest request;
+    request.mutable_list_guests()->set_name(name_);
+    return get_client().call(request, kGatewayTimeout).map(&proto::AdminReply::guest_list);
   }
 };
 

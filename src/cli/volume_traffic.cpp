@@ -23,7 +23,7 @@ std::string format_latency(bool is_present, double seconds) {
 }
 
 // IOPS, bandwidth and mean latency, each for reads and writes, and the maximum latency.
-TableRow format_traffic(const proto::VolumeDescription& volume) {
+TableRow format_traffic(const auto& volume) {
   const proto::VolumeTraffic& traffic = volume.traffic();
   TableRow cells = {
       fmt::format("{:.0f}", std::ceil(traffic.reads_per_second())),
@@ -97,11 +97,28 @@ std::vector<TableRow> format_usage_rows(const proto::VolumeDescription& volume) 
     return rows;
   }
   const TableRow cells = format_traffic(volume);
-  rows.insert(rows.end(), {{"IOPS:", fmt::format("{} read, {} write", cells[0], cells[1])},
-                           {"Bandwidth:", fmt::format("{} read, {} write", cells[2], cells[3])},
-                           {"Latency:", fmt::format("mean {} read, {} write; maximum {}", cells[4],
-                                                    cells[5], cells[6])}});
+  rows.insert(rows.end(),
+              {{"IOPS:", fmt::format("{} read, {} write", cells[0], cells[1])},
+               {"Bandwidth:", fmt::format("{} read, {} write", cells[2], cells[3])},
+               {"Latency:", fmt::format("mean {} read, {} write; maximum {}, at the primary",
+                                        cells[4], cells[5], cells[6])}});
   return rows;
+}
+
+void print_guests(const Result<proto::GuestList>& list) {
+  if (!list) return fmt::print("\nThe guests' latency is unknown: {}\n", list.error().message);
+  if (list->guests().empty()) return;
+  std::vector<TableRow> rows = {{"GUEST", "GATEWAY", "READS/S", "WRITES/S", "READ", "WRITTEN",
+                                 "READ-MEAN", "WRITE-MEAN", "MAX", "THROTTLED-MEAN"}};
+  for (const proto::GuestTraffic& guest : list->guests()) {
+    TableRow& row = rows.emplace_back(format_traffic(guest));
+    row.insert(row.begin(), {guest.attachment().empty() ? guest.export_name() : guest.attachment(),
+                             guest.gateway()});
+    row.push_back(
+        format_latency(guest.has_mean_throttled_seconds(), guest.mean_throttled_seconds()));
+  }
+  fmt::print("\n");
+  print_table(rows);
 }
 
 }  // namespace buddy

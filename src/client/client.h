@@ -21,6 +21,11 @@
 
 namespace buddy {
 
+namespace proto {
+class AdminReply;
+class AdminRequest;
+}  // namespace proto
+
 class SharedRateLimits;
 class SharedRoutes;
 
@@ -41,9 +46,11 @@ struct ClientOptions {
   std::string gateway_name;
   // Where its clients connect, for the URI of `buddy volume attach`.
   std::string gateway_address;
-  // Optional. Serves a command's request to a gateway, as Gateway::update_sockets does. It runs on
-  // the thread that talks to the controllers, and so must the callback.
-  std::function<void(const std::string&, std::function<void(Result<std::string>)>)> update_sockets;
+  // Optional. Serves a request that the leader relays to a gateway. It runs on the thread that
+  // talks to the controllers, and so must the callback.
+  std::function<void(const proto::AdminRequest&,
+                     std::function<void(const Result<proto::AdminReply>&)>)>
+      serve_request;
   // Optional. Gets the time for which each request waited in this client, until its last part left.
   std::function<void(Duration)> on_request_sent;
   // Optional. Returns how long the request that is being submitted has waited for this client's
@@ -72,6 +79,8 @@ struct VolumeInfo {
   // 0 is unlimited.
   uint64_t max_operations_per_second = 0;
   uint64_t max_bytes_per_second = 0;
+  // For how long, in total, those limits have delayed this client's requests.
+  Duration throttled_time{};
 };
 
 struct VolumeReservation {

@@ -37,7 +37,7 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
       zone_(options.zone),
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
       get_submit_delay_(options.get_submit_delay),
-      update_sockets_(options.update_sockets),
+      serve_request_(options.serve_request),
       handlers_(std::move(handlers)),
       send_timer_(runtime.create_timer([this] { send_requests(); })),
       standby_timer_(runtime.create_timer([this] { send_standby_requests(); })),
@@ -186,27 +186,24 @@ void RouteDirectory::refuse_answers(const proto::RouteUpdate& update, const Erro
   if (update.has_name_page() && is_page_requested_) handle_name_page(error);
 }
 
-void RouteDirectory::handle_socket_request(const Frame& frame) {
+void RouteDirectory::handle_relayed_request(const Frame& frame) {
   proto::AdminRequest request;
-  if (!update_sockets_ || !frame.decode_message(request)) return;
-  const auto send_reply = [this, id = request.request_id()](const Result<std::string>& path) {
-    proto::AdminReply reply;
+  if (!serve_request_ || !frame.decode_message(request)) return;
+  const auto send_reply = [this,
+                           id = request.request_id()](const Result<proto::AdminReply>& result) {
+    proto::AdminReply reply = result.value_or(proto::AdminReply());
     reply.set_request_id(id);
-    if (path) {
-      reply.set_socket_path(*path);
-    } else {
-      reply.set_error_code(to_integer(path.error().code));
-      reply.set_error_message(path.error().message);
+    if (!result) {
+      reply.set_error_code(to_integer(result.error().code));
+      reply.set_error_message(result.error().message);
     }
     connection_->send_to_leader(FrameType::kAdminReply, reply);
   };
-  update_sockets_(
-      request.has_open_socket() ? request.open_socket().endpoint() : request.check_sockets().name(),
-      lifetime_.guard(send_reply));
+  serve_request_(request, lifetime_.guard(send_reply));
 }
 
 void RouteDirectory::handle_frame(Frame& frame) {
-  if (frame.type == FrameType::kAdminRequest) return handle_socket_request(frame);
+  if (frame.type == FrameType::kAdminRequest) return handle_relayed_request(frame);
   proto::RouteUpdate update;
   if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) {
     return log_event(LogLevel::kWarning, "invalid_route_update", "frame_type={}", frame.type);

@@ -78,7 +78,7 @@ class RouteDirectory {
   // Fails the lookups and the listing that another cluster has answered.
   void refuse_answers(const proto::RouteUpdate& update, const Error& reason);
   void handle_frame(Frame& frame);
-  void handle_socket_request(const Frame& frame);
+  void handle_relayed_request(const Frame& frame);
   void handle_standby_frame(Frame& frame);
   void handle_route(const proto::Route& route);
   void handle_answer(const std::string& name, const Result<Answer>& answer);
@@ -97,7 +97,7 @@ class RouteDirectory {
   const std::string zone_;
   const Duration timeout_;
   const std::function<Duration()> get_submit_delay_;
-  const decltype(ClientOptions::update_sockets) update_sockets_;
+  const decltype(ClientOptions::serve_request) serve_request_;
   const Handlers handlers_;
 
   absl::btree_set<VolumeId> subscriptions_;

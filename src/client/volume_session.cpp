@@ -358,7 +358,7 @@ bool VolumeSession::check_window(const VolumeRequest& request) {
 }
 
 bool VolumeSession::is_throttled() {
-  const Duration delay = throttle_.get_delay(context_.runtime.get_time());
+  const Duration delay = throttle_.begin_wait(context_.runtime.get_time());
   if (delay == Duration::zero()) return false;
   throttle_timer_->start(delay);
   return true;

@@ -75,7 +75,8 @@ class VolumeSession final : public ServerLink::User,
             size_bytes_,
             is_closed(),
             throttle_.get_operations_per_second(),
-            throttle_.get_bytes_per_second()};
+            throttle_.get_bytes_per_second(),
+            throttle_.get_throttled_time(context_.runtime)};
   }
   const std::string& get_name() const { return name_; }
   bool is_closed() const { return close_reason_.has_value(); }

@@ -31,6 +31,18 @@ void VolumeThrottle::set_rates(MonotonicTime now, uint64_t operations_per_second
   send_time_ = now + limiters_->get_delay(now);
 }
 
+Duration VolumeThrottle::begin_wait(MonotonicTime now) {
+  if (send_time_ <= now) return Duration::zero();
+  throttled_time_ += send_time_ - std::max(now, wait_end_time_);
+  wait_end_time_ = send_time_;
+  return send_time_ - now;
+}
+
+Duration VolumeThrottle::get_throttled_time(Runtime& runtime) const {
+  if (limiters_ == nullptr) return throttled_time_;
+  return throttled_time_ - std::max(wait_end_time_ - runtime.get_time(), Duration::zero());
+}
+
 void VolumeThrottle::consume(MonotonicTime now, uint64_t operation_count, uint64_t size_bytes) {
   if (limiters_ == nullptr) return;
   const std::lock_guard lock(limiters_->mutex);

@@ -6,6 +6,7 @@
 
 #include "client/rate_limiter.h"
 #include "common/identifiers.h"
+#include "runtime/runtime.h"
 
 namespace buddy {
 
@@ -44,10 +45,10 @@ class VolumeThrottle {
   uint64_t get_operations_per_second() const { return operations_per_second_; }
   uint64_t get_bytes_per_second() const { return bytes_per_second_; }
 
-  // How long to wait before the next `consume`.
-  Duration get_delay(MonotonicTime now) const {
-    return send_time_ > now ? send_time_ - now : Duration::zero();
-  }
+  // A request is ready. Returns how long it must wait before its `consume`.
+  Duration begin_wait(MonotonicTime now);
+  // The total length of the waits, up to the present.
+  Duration get_throttled_time(Runtime& runtime) const;
   void consume(MonotonicTime now, uint64_t operation_count, uint64_t size_bytes);
 
  private:
@@ -57,6 +58,8 @@ class VolumeThrottle {
   uint64_t bytes_per_second_ = 0;
   std::shared_ptr<SharedRateLimits::Limiters> limiters_;  // Null while the volume is unlimited.
   MonotonicTime send_time_ = MonotonicTime::min();
+  Duration throttled_time_{};  // Up to wait_end_time_.
+  MonotonicTime wait_end_time_;
 };
 
 }  // namespace buddy

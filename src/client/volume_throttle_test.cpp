@@ -17,7 +17,7 @@ TEST(VolumeThrottleTest, SessionsShareTheLimitEquallyWhateverTheirRequestSizes) 
   std::array<uint64_t, 2> sent_bytes{};
   for (MonotonicTime now = start_time; now < start_time + 100s; now += 1ms) {
     for (size_t index = 0; index < throttles.size(); ++index) {
-      while (throttles[index].get_delay(now) == 0s) {
+      while (throttles[index].begin_wait(now) == 0s) {
         throttles[index].consume(now, 1, kRequestBytes[index]);
         sent_bytes[index] += kRequestBytes[index];
       }

@@ -11,7 +11,7 @@ enum class MetricType { kCounter, kGauge };
 using MetricLabels = std::vector<std::pair<std::string, std::string>>;
 
 // One Prometheus sample. Components append theirs at scrape time, in `collect_metrics`. Names start
-// with "buddy_", and no label names a volume.
+// with "buddy_", and only those at /metrics/guests have a label that names a volume.
 struct Metric {
   std::string name;
   std::string help;

@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "control/admin/audit_log.h"
 #include "control/admin/backup_receiver.h"
-#include "control/admin/socket_relay.h"
+#include "control/admin/gateway_relay.h"
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
 #include "control/state/settings.h"
@@ -110,7 +110,7 @@ class ControllerProcess final : public Controller {
     is_handling_close_ = false;
     processes_.handle_closed_connection(connection);
     subscriptions_.handle_closed_connection(connection);
-    socket_relay_.handle_closed_connection(connection);
+    gateway_relay_.handle_closed_connection(connection);
     if (leader_) leader_->handle_closed_connection(connection);
   }
 
@@ -166,7 +166,7 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
       processes_.handle_report(connection, peer, std::move(report));
     } else if (frame.type == FrameType::kAdminReply && frame.decode_message(admin_reply)) {
-      socket_relay_.handle_reply(connection, admin_reply);
+      gateway_relay_.handle_reply(connection, admin_reply);
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
       if (const Result<> result = check_right(peer, get_required_right(admin_request)); !result) {
         log_event(LogLevel::kWarning, "request_denied", "error=\"{}\"", result.error().message);
@@ -176,8 +176,8 @@ class ControllerProcess final : public Controller {
       if (admin_request.has_vouch_for_log_members()) {
         return vouch_for_log_members(connection, admin_request);
       }
-      if (leader_ && SocketRelay::is_relayed(admin_request)) {
-        return socket_relay_.handle_request(connection, admin_request);
+      if (leader_ && GatewayRelay::is_relayed(admin_request)) {
+        return gateway_relay_.handle_request(connection, admin_request);
       }
       const bool replaces_empty_cluster =
           admin_request.has_restore_backup() && get_state().disks_by_index.empty();
@@ -229,7 +229,7 @@ class ControllerProcess final : public Controller {
   ProcessRegistry processes_;
   DiskPresence presence_;
   SubscriptionTable subscriptions_{log_.get_state()};
-  SocketRelay socket_relay_{log_.get_state(), connections_, processes_, subscriptions_};
+  GatewayRelay gateway_relay_{log_.get_state(), connections_, processes_, subscriptions_};
   const QueryService::Sources query_sources_;
   QueryService queries_;
   bool is_handling_close_ = false;

@@ -30,7 +30,8 @@ Result<> run_controller(const ControllerConfig& config) {
   }
   RETURN_IF_ERROR(dashboard);
   // Every decision is in the log, so there is nothing to hand over.
-  return run_daemon_loop(**loop, config, make_collector(**controller), [&] { (*loop)->stop(); });
+  return run_daemon_loop(**loop, config, {{"/metrics", make_collector(**controller)}},
+                         [&] { (*loop)->stop(); });
 }
 
 }  // namespace buddy

@@ -34,10 +34,10 @@ Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config
   return loop;
 }
 
-Result<> run_daemon_loop(EventLoop& loop, const DaemonConfig& config, MetricCollector collect,
+Result<> run_daemon_loop(EventLoop& loop, const DaemonConfig& config, const MetricPaths& metrics,
                          const std::function<void()>& shut_down,
                          const std::function<bool()>& has_started) {
-  auto endpoint = start_metrics_endpoint(loop, config.metrics_address, std::move(collect));
+  auto endpoint = start_metrics_endpoint(loop, config.metrics_address, metrics);
   RETURN_IF_ERROR(endpoint);
   loop.set_termination_handler([shut_down, is_stopping = false]() mutable {
     if (std::exchange(is_stopping, true)) return;

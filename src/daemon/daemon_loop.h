@@ -16,7 +16,7 @@ Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config
 // Serves the metrics, reports readiness once `has_started` holds, and runs `loop` until it is
 // stopped. `shut_down` runs on the first termination signal, and must lead to that.
 Result<> run_daemon_loop(
-    EventLoop& loop, const DaemonConfig& config, MetricCollector collect,
+    EventLoop& loop, const DaemonConfig& config, const MetricPaths& metrics,
     const std::function<void()>& shut_down,
     const std::function<bool()>& has_started = [] { return true; });
 

@@ -77,13 +77,15 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
       return make_file_error("change the mode of", *path);
     }
   }
-  return run_daemon_loop(**loop, config, std::bind_front(&GatewayLoops::collect_metrics, &gateway),
-                         shut_down, [&] {
-                           // systemd must know the new main process before the old one exits.
-                           if (is_replacement) notify_main_process();
-                           replacement.confirm_start();
-                           return true;
-                         });
+  const MetricPaths metrics{
+      {"/metrics", std::bind_front(&GatewayLoops::collect_metrics, &gateway)},
+      {"/metrics/guests", std::bind_front(&GatewayLoops::collect_guest_metrics, &gateway)}};
+  return run_daemon_loop(**loop, config, metrics, shut_down, [&] {
+    // systemd must know the new main process before the old one exits.
+    if (is_replacement) notify_main_process();
+    replacement.confirm_start();
+    return true;
+  });
 }
 
 }  // namespace buddy

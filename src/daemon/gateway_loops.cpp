@@ -8,7 +8,9 @@
 #include "common/check.h"
 #include "common/checksum.h"
 #include "common/log.h"
+#include "frontend/commands/guest_statistics.h"
 #include "frontend/exports/export_name.h"
+#include "rpc/admin.pb.h"
 
 namespace buddy {
 namespace {
@@ -40,7 +42,7 @@ void post_callback(Runtime& loop, std::function<void()> callback) {
 GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
     : main_loop_(main_loop), routes_(main_loop, post_callback), options_(std::move(options)) {
   options_.loop_group = this;
-  options_.client.update_sockets = std::bind_front(&GatewayLoops::update_sockets, this);
+  options_.client.serve_request = std::bind_front(&GatewayLoops::serve_request, this);
   options_.client.shared_routes = &routes_;
   options_.client.shared_rate_limits = std::make_shared<SharedRateLimits>();
 }
@@ -129,18 +131,33 @@ void GatewayLoops::handle_predecessor_exit() {
 }
 
 void GatewayLoops::collect_metrics(std::function<void(MetricList)> on_collected) {
-  std::vector<MetricSource> sources{
-      {&main_loop_, std::bind_front(&SharedRoutes::collect_metrics, &routes_)}};
-  for (Member& member : members_) {
-    if (member.loop == nullptr) continue;
-    sources.push_back({member.loop, [&member](MetricList& metrics) {
-                         member.gateway->collect_metrics(metrics);
-                       }});
-  }
+  std::vector<MetricSource> sources = list_metric_sources(
+      [](Gateway& gateway, MetricList& metrics) { gateway.collect_metrics(metrics); });
+  sources.push_back({&main_loop_, std::bind_front(&SharedRoutes::collect_metrics, &routes_)});
   collect_from_loops(main_loop_, sources,
                      [on_collected = std::move(on_collected)](MetricList samples) {
                        on_collected(combine_metrics(std::move(samples)));
                      });
+}
+
+// A volume is on one loop, so no samples need to be combined.
+void GatewayLoops::collect_guest_metrics(std::function<void(MetricList)> on_collected) {
+  const auto collect = [](Gateway& gateway, MetricList& metrics) {
+    gateway.get_guest_statistics().collect_metrics(metrics);
+  };
+  collect_from_loops(main_loop_, list_metric_sources(collect), std::move(on_collected));
+}
+
+std::vector<MetricSource> GatewayLoops::list_metric_sources(void (*collect)(Gateway&,
+                                                                            MetricList&)) {
+  std::vector<MetricSource> sources;
+  for (Member& member : members_) {
+    if (member.loop == nullptr) continue;
+    sources.push_back({member.loop, [&member, collect](MetricList& metrics) {
+                         collect(*member.gateway, metrics);
+                       }});
+  }
+  return sources;
 }
 
 size_t GatewayLoops::get_loop_index(const std::string& volume_name) {
@@ -164,16 +181,36 @@ bool GatewayLoops::try_move_connection(size_t source_index, Stream& stream,
   return true;
 }
 
-void GatewayLoops::update_sockets(const std::string& name, Client::Callback<std::string> callback) {
+void GatewayLoops::serve_request(const proto::AdminRequest& request,
+                                 std::function<void(const Result<proto::AdminReply>&)> callback) {
+  const bool is_listing = request.has_list_guests();
+  std::string name = is_listing ? request.list_guests().name() : request.check_sockets().name();
+  if (request.has_open_socket()) name = request.open_socket().endpoint();
   const size_t index = get_loop_index(get_volume_name(name));
   if (is_stopping_ || is_being_replaced_ || !ensure_started(index)) {
     return callback(
         make_error(ErrorCode::kUnavailable, "the gateway's loop {} does not run", index));
   }
+  const auto finish = [this,
+                       callback = std::move(callback)](const Result<proto::AdminReply>& reply) {
+    main_loop_.post([=] { callback(reply); });
+  };
   Member& member = members_[index];
   member.loop->post([=, this, &member] {
-    member.gateway->update_sockets(name, [=, this](const Result<std::string>& result) {
-      main_loop_.post([=] { callback(result); });
+    if (is_listing) {
+      proto::AdminReply reply;
+      proto::GuestList& list = *reply.mutable_guest_list();
+      member.gateway->get_guest_statistics().list_guests(name, list);
+      for (proto::GuestTraffic& guest : *list.mutable_guests())
+        guest.set_gateway(options_.client.gateway_name);
+      return finish(reply);
+    }
+    member.gateway->update_sockets(name, [finish](const Result<std::string>& result) {
+      finish(result.map([](const std::string& path) {
+        proto::AdminReply reply;
+        reply.set_socket_path(path);
+        return reply;
+      }));
     });
   });
 }

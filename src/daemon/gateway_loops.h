@@ -27,6 +27,7 @@ class GatewayLoops final : public LoopGroup {
   // As in Gateway.
   void shut_down(std::function<void()> on_stopped);
   void collect_metrics(std::function<void(MetricList)> on_collected);
+  void collect_guest_metrics(std::function<void(MetricList)> on_collected);
 
   // As in Gateway, for all loops. take_over replaces `start`.
   void hand_over(const RecordSender& send, std::function<void()> on_released,
@@ -51,8 +52,11 @@ class GatewayLoops final : public LoopGroup {
     std::function<void()> on_started;
   };
 
-  // As in Gateway, on the loop of the volume that `name` starts with.
-  void update_sockets(const std::string& name, Client::Callback<std::string> callback);
+  // As in ClientOptions. The loop of the request's volume answers.
+  void serve_request(const proto::AdminRequest& request,
+                     std::function<void(const Result<proto::AdminReply>&)> callback);
+  // `collect` runs on each started loop.
+  std::vector<MetricSource> list_metric_sources(void (*collect)(Gateway&, MetricList&));
   Result<> start_on(EventLoop& loop, size_t index);
   // Returns false if the loop cannot start.
   bool ensure_started(size_t index);

@@ -133,7 +133,8 @@ Result<> run_server(const ServerConfig& config) {
   for (ServerLoop& loop : loops) sources.push_back(loop.get_metric_source());
   const auto has_started = [&] { return !is_stopping && loops.front().is_store_open(); };
   RETURN_IF_ERROR(run_daemon_loop(
-      **main_loop, config, std::bind_front(collect_from_loops, std::ref(**main_loop), sources),
+      **main_loop, config,
+      {{"/metrics", std::bind_front(collect_from_loops, std::ref(**main_loop), sources)}},
       shut_down, has_started));
   return first_failure;
 }

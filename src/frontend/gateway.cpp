@@ -117,6 +117,8 @@ class LoopGateway final : public Gateway {
     sockets_->update_sockets(name, std::move(callback));
   }
 
+  GuestStatisticsTable& get_guest_statistics() override { return context_.guests; }
+
   void collect_metrics(MetricList& metrics) const override {
     const GatewayCounters& counters = context_.counters;
     add_metric(metrics, "buddy_gateway_connections", "NBD connections.", connections_.size());

@@ -17,6 +17,8 @@
 
 namespace buddy {
 
+class GuestStatisticsTable;
+
 // The longest read or write that the gateway accepts.
 inline constexpr uint64_t kMaxPayloadBytes = 32 * kMiB;
 inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxPayloadBytes;
@@ -88,6 +90,7 @@ class Gateway {
   virtual void update_sockets(const std::string& name, Client::Callback<std::string> callback) = 0;
   // Includes the native client's metrics.
   virtual void collect_metrics(MetricList& metrics) const = 0;
+  virtual GuestStatisticsTable& get_guest_statistics() = 0;
 };
 
 // Fails if an option is invalid or an address cannot be bound.

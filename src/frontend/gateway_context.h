@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frontend/commands/command_queue.h"
+#include "frontend/commands/guest_statistics.h"
 #include "frontend/exports/export_opener.h"
 #include "frontend/gateway.h"
 #include "frontend/gateway_counters.h"
@@ -19,6 +20,7 @@ struct GatewayContext {
   ExportOpener opener;
   MemoryBudget memory;
   GatewayCounters counters;
+  GuestStatisticsTable guests{runtime};
   CommandQueue::Groups command_groups{};
   // The next process decides every further open, so no handshake reads another option.
   bool is_being_replaced = false;

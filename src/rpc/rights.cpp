@@ -46,6 +46,7 @@ Right get_required_right(const proto::AdminRequest& request) {
   switch (request.command_case()) {
     case Request::kListVolumes:
     case Request::kShowVolume:
+    case Request::kListGuests:
     case Request::kTopVolumes:
     case Request::kGetStatus:
     case Request::kListServers:

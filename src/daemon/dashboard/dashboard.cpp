@@ -21,6 +21,7 @@ constexpr Duration kHistoryDuration = 1h;
 // A leader answers only while etcd confirms its leadership.
 constexpr CallTimeouts kCallTimeouts{.reply = 2s, .leader = 500ms, .includes_earlier_calls = true};
 constexpr int kMaxListedVolumes = 50;
+constexpr int kBusiestVolumeCount = 10;
 constexpr std::string_view kIcon =
     R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 16 16" fill="#2b62c9">)"
     R"(<path d="M1 3h6v10H1zM9 3h6v10H9z"/></svg>)";
@@ -55,6 +56,12 @@ HttpResponse make_json_response(const Json& document) {
           .body = document.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
+template <typename Message>
+HttpResponse make_response(const Result<Message>& message) {
+  if (!message) return {.status = 503, .body = message.error().message};
+  return make_json_response(convert_to_json(*message));
+}
+
 HttpHandler serve_asset(const char* content_type, std::string_view content) {
   return [=](std::string_view /*query*/, const HttpResponder& respond) {
     respond({.content_type = fmt::format("{}; charset=utf-8", content_type),
@@ -84,6 +91,8 @@ class Dashboard final : public Listener {
                          {"/favicon.ico", serve_asset("image/svg+xml", kIcon)},
                          {"/api/summary", std::bind_front(&Dashboard::serve_summary, this)},
                          {"/api/history", std::bind_front(&Dashboard::serve_history, this)},
+                         {"/api/guests", std::bind_front(&Dashboard::serve_guests, this)},
+                         {"/api/busiest", std::bind_front(&Dashboard::serve_busiest, this)},
                          {"/api/volumes", std::bind_front(&Dashboard::serve_volumes, this)}};
     return start_http_server(runtime_, address, std::move(routes))
         .map([this](std::unique_ptr<Listener> server) { server_ = std::move(server); });
@@ -164,8 +173,29 @@ class Dashboard final : public Listener {
     for (const HttpResponder& respond : std::exchange(summary_responders_, {})) respond(summary_);
   }
 
-  // The query is "name=PART", "volume=NAME", "server=NAME", "unavailable", or empty for the volumes
-  // that are not healthy.
+  // The query is the name of a volume.
+  void serve_guests(std::string_view query, HttpResponder respond) {
+    const std::string name(query);
+    if (const Result<> validity = validate_name("name", name); !validity)
+      return respond({.status = 400, .body = validity.error().message});
+    proto::AdminRequest request;
+    request.mutable_list_guests()->set_name(name);
+    send_request(request, [respond = std::move(respond)](const auto& reply) {
+      respond(make_response(reply.map(&proto::AdminReply::guest_list)));
+    });
+  }
+
+  void serve_busiest(std::string_view /*query*/, HttpResponder respond) {
+    proto::AdminRequest request;
+    request.mutable_top_volumes()->set_order(proto::ORDER_IOPS);
+    request.mutable_top_volumes()->set_limit(kBusiestVolumeCount);
+    send_request(request, [respond = std::move(respond)](const auto& reply) {
+      respond(make_response(reply.map(&proto::AdminReply::volume_page)));
+    });
+  }
+
+  // The query is "name=PART", "volume=NAME", "server=NAME", "gateway=NAME", "unavailable", or empty
+  // for the volumes that are not healthy.
   void serve_volumes(std::string_view query, HttpResponder respond) {
     const size_t separator = std::min(query.find('='), query.size());
     const std::string_view key = query.substr(0, separator);
@@ -179,7 +209,13 @@ class Dashboard final : public Listener {
     if (key == "volume") return serve_volume(value, std::move(respond));
     proto::ListVolumes& list = *searches_.emplace_back(Search{.respond = std::move(respond)})
                                     .request.mutable_list_volumes();
-    (key == "server" ? *list.mutable_server() : *list.mutable_name_part()) = value;
+    if (key == "server") {
+      list.set_server(value);
+    } else if (key == "gateway") {
+      list.set_gateway(value);
+    } else {
+      list.set_name_part(value);
+    }
     list.set_excludes_healthy(value.empty());
     if (key == "unavailable") list.set_state(proto::VOLUME_UNAVAILABLE);
     if (searches_.size() == 1) continue_search();
@@ -212,8 +248,7 @@ class Dashboard final : public Listener {
             search.result.volumes_size() < kMaxListedVolumes)
           return continue_search();
       }
-      search.respond(reply ? make_json_response(convert_to_json(search.result))
-                           : HttpResponse{.status = 503, .body = reply.error().message});
+      search.respond(make_response(reply.map([&](const auto&) { return search.result; })));
       searches_.pop_front();
       if (!searches_.empty()) continue_search();
     });

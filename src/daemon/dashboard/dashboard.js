@@ -27,6 +27,7 @@ let lastSummaryTime = -Infinity;
 let servers = new Map();
 let renderedFleet = "";
 let volumeRequestCount = 0;
+let trafficRequestNumber = 0;  // Of the figures that are shown.
 // The counts of degraded and unavailable volumes in the latest sample. Null is unknown.
 let volumeCounts = [null, null];
 
@@ -320,25 +321,79 @@ async function fetchVolumes(query, priorityQuery) {
   return { ...page, volumes: [...first, ...page.volumes.filter(({ name }) => !names.has(name))] };
 }
 
-// The name of a server selects its volumes, and any other text the volumes whose name contains it.
+function formatLatency(seconds) {
+  return seconds === null ? "–" : formatDuration(seconds);
+}
+
+const TRAFFIC_HEADINGS = ["IOPS", "Bandwidth", "Mean read", "Mean write", "Longest"];
+
+function formatTraffic(traffic) {
+  return [formatCount(traffic.reads_per_second + traffic.writes_per_second),
+    formatRate(traffic.read_bytes_per_second + traffic.written_bytes_per_second),
+    ...[traffic.mean_read_seconds, traffic.mean_write_seconds, traffic.max_latency_seconds]
+      .map(formatLatency)];
+}
+
+async function createGuestTable(volumeName) {
+  const { guests } = await fetchJson(`api/guests?${volumeName}`);
+  if (guests.length === 0) return [createElement("p", "muted", "No gateway has a client of it.")];
+  const rows = guests.map((guest) => [guest.attachment || guest.export_name, guest.gateway,
+    ...formatTraffic(guest.traffic), formatLatency(guest.mean_throttled_seconds)]);
+  return [createElement("div", "scrolling",
+    createTable(["Attachment", "Gateway", ...TRAFFIC_HEADINGS, "Mean throttled"], rows))];
+}
+
+async function createBusiestTable() {
+  const { volumes } = await fetchJson("api/busiest");
+  const omission = describeUnknownCells(lastSummary?.status.cells ?? []);
+  if (volumes.length === 0) return [createElement("p", "muted", `None has requests.${omission}`)];
+  const rows = volumes.map(({ name, primary, traffic }) =>
+    [name, primary, ...formatTraffic(traffic)]);
+  return [
+    createElement("div", "scrolling", createTable(["Name", "Primary", ...TRAFFIC_HEADINGS], rows)),
+    omission ? createElement("p", "muted", omission) : ""];
+}
+
+// Shows the guests of `volumeName` or, if that is null, the busiest volumes.
+async function refreshTraffic(volumeName, requestNumber) {
+  const content = await (volumeName === null ? createBusiestTable() : createGuestTable(volumeName))
+    .catch((error) => [createElement("p", "muted", `Unknown: ${error.message}`)]);
+  if (requestNumber < trafficRequestNumber) return;
+  trafficRequestNumber = requestNumber;
+  const title = volumeName === null ? "Busiest volumes, at their primaries"
+    : `Guests of ${volumeName}, at their gateways`;
+  updateContent("traffic", createElement("h2", "", title), ...content);
+}
+
+// The name of a server or a gateway selects its volumes, and any other text the volumes whose name
+// contains it.
 async function refreshVolumes() {
   const requestNumber = ++volumeRequestCount;
   const text = searchField.value.trim();
-  const isServer = servers.has(text);
+  const isGateway =
+    lastSummary?.status.processes.some(({ role, name }) => role === "gateway" && name === text);
+  const key = servers.has(text) ? "server" : isGateway ? "gateway" : "name";
+  const relation = { server: "on", gateway: "attached at", name: "whose name contains" }[key];
   const title = text === "" ? "Volumes that are not healthy"
-    : `Volumes ${isServer ? "on" : "whose name contains"} ${text}`;
+    : `Volumes ${relation} ${text}`;
   const isAnyExpected = text !== "" || volumeCounts.some((count) => count !== 0);
   let content = createVolumeTable({ volumes: [] });
+  let exactName = null;
   try {
     const value = encodeURIComponent(text);
-    const query = `${isServer ? "server" : "name"}=${value}`;
+    const query = `${key}=${value}`;
     const priorityQuery = text !== "" ? `volume=${value}` : volumeCounts[1] !== 0 && "unavailable";
-    if (isAnyExpected) content = createVolumeTable(await fetchVolumes(query, priorityQuery));
+    if (isAnyExpected) {
+      const page = await fetchVolumes(query, priorityQuery);
+      content = createVolumeTable(page);
+      if (page.volumes[0]?.name === text) exactName = text;
+    }
   } catch (error) {
     content = [createElement("p", "muted", `Unknown: ${error.message}`)];
   }
   if (requestNumber !== volumeRequestCount) return;
   updateContent("volumes", createElement("h2", "", title), ...content);
+  refreshTraffic(exactName, requestNumber);
 }
 
 // ---- Servers ----
@@ -468,7 +523,9 @@ function renderFailure(error) {
     lastSummary ? `, last answer ${formatTime(lastSummaryTime)}` : "");
   if (lastSummary) renderControllers(false);
   // A request to a silent controller takes REQUEST_TIMEOUT_MS to fail.
-  updateContent("volumes", createElement("p", "muted", `Unknown: ${error.message}`));
+  for (const id of ["volumes", "traffic"]) {
+    updateContent(id, createElement("p", "muted", `Unknown: ${error.message}`));
+  }
   renderFigures(null);
   addSample(UNKNOWN_SAMPLE);
   document.body.classList.add("stale");

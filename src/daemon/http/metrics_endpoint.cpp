@@ -42,16 +42,18 @@ std::string format_metrics(MetricList metrics) {
 
 Result<std::unique_ptr<Listener>> start_metrics_endpoint(Runtime& runtime,
                                                          const std::string& address,
-                                                         MetricCollector collect) {
+                                                         const MetricPaths& paths) {
   if (address.empty()) return nullptr;
-  const auto serve_metrics = [collect = std::move(collect)](std::string_view /*query*/,
-                                                            HttpResponder respond) {
-    collect([respond = std::move(respond)](MetricList metrics) {
-      respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-               .body = format_metrics(std::move(metrics))});
-    });
-  };
-  return start_http_server(runtime, address, {{"/metrics", serve_metrics}});
+  HttpRoutes routes;
+  for (const auto& [path, collect] : paths) {
+    routes[path] = [collect = collect](std::string_view /*query*/, HttpResponder respond) {
+      collect([respond = std::move(respond)](MetricList metrics) {
+        respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                 .body = format_metrics(std::move(metrics))});
+      });
+    };
+  }
+  return start_http_server(runtime, address, std::move(routes));
 }
 
 }  // namespace buddy

@@ -38,6 +38,9 @@ struct BlockRequest {
   // Only the front end interprets these two.
   uint64_t tag = 0;
   uint32_t attributes = 0;
+  // CommandExecutor sets these two at the request's arrival. The second is the volume's total.
+  MonotonicTime arrival_time{};
+  Duration initial_throttled_time{};
 };
 
 // Whether the two must take effect in their order of arrival.

@@ -26,15 +26,16 @@ AttachedVolume::Callback<BufferList> prepend_parts(const BlockCommand& command,
 
 }  // namespace
 
-CommandExecutor::CommandExecutor(Runtime& runtime, CommandQueue::Groups& groups,
-                                 GatewayCounters& counters, ExportHandle& handle,
+CommandExecutor::CommandExecutor(GatewayContext& context, ExportHandle& handle,
                                  CommandConnection& connection, bool is_writable, Handlers handlers)
-    : counters_(counters),
+    : runtime_(context.runtime),
+      counters_(context.counters),
+      statistics_(context.guests.get_statistics(handle.get_group())),
       handle_(handle),
       connection_(connection),
       handlers_(std::move(handlers)),
-      queue_(runtime, groups, handle.get_volume(), connection, is_writable),
-      stall_timer_(runtime.create_timer([this] {
+      queue_(runtime_, context.command_groups, handle.get_volume(), connection, is_writable),
+      stall_timer_(runtime_.create_timer([this] {
         is_allocation_stalled_ = true;
         connection_.resume_input();
       })) {}
@@ -52,7 +53,9 @@ bool CommandExecutor::must_await_rate_window(const BlockRequest& request) {
   return true;
 }
 
-void CommandExecutor::push_command(const BlockRequest& request, Buffer payload) {
+void CommandExecutor::push_command(BlockRequest request, Buffer payload) {
+  request.arrival_time = runtime_.get_time();
+  request.initial_throttled_time = handle_.get_volume().get_info().throttled_time;
   const bool may_be_due = queue_.is_empty() || !request.is_allocating();
   queue_.push({request, std::move(payload)});
   if (may_be_due) execute_due_commands();
@@ -200,6 +203,12 @@ void CommandExecutor::finish_submitted(std::list<BlockRequest>::iterator request
 
 void CommandExecutor::report_result(const BlockRequest& request, Result<BufferList> result) {
   if (result) {
+    const MonotonicTime now = runtime_.get_time();
+    const Duration latency = now - request.arrival_time;
+    const Duration throttled_time =
+        handle_.get_volume().get_info().throttled_time - request.initial_throttled_time;
+    statistics_->record_request(now, request, latency,
+                                std::clamp(throttled_time, Duration::zero(), latency));
     if (request.operation == BlockOperation::kRead) counters_.read_bytes += request.length_bytes;
     if (request.operation == BlockOperation::kWrite) {
       counters_.written_bytes += request.length_bytes;

@@ -3,8 +3,7 @@
 #include <list>
 
 #include "frontend/commands/command_queue.h"
-#include "frontend/exports/connection_group.h"
-#include "frontend/gateway_counters.h"
+#include "frontend/gateway_context.h"
 
 namespace buddy {
 
@@ -29,9 +28,8 @@ class CommandExecutor {
   };
 
   // `handle` and `connection` outlive the executor.
-  CommandExecutor(Runtime& runtime, CommandQueue::Groups& groups, GatewayCounters& counters,
-                  ExportHandle& handle, CommandConnection& connection, bool is_writable,
-                  Handlers handlers);
+  CommandExecutor(GatewayContext& context, ExportHandle& handle, CommandConnection& connection,
+                  bool is_writable, Handlers handlers);
   CommandExecutor(const CommandExecutor&) = delete;
   CommandExecutor& operator=(const CommandExecutor&) = delete;
 
@@ -41,7 +39,7 @@ class CommandExecutor {
   // while this returns true. The connection's input is resumed when that may have changed.
   bool must_await_rate_window(const BlockRequest& request);
   // Requires !is_queue_full(), and a request inside the volume that the attachment may make.
-  void push_command(const BlockRequest& request, Buffer payload);
+  void push_command(BlockRequest request, Buffer payload);
   // The connection accepts no more input. Discards the commands that have not been submitted.
   void stop() { queue_.stop(); }
 
@@ -79,7 +77,9 @@ class CommandExecutor {
   void finish_submitted(std::list<BlockRequest>::iterator request, Result<BufferList> result);
   void report_result(const BlockRequest& request, Result<BufferList> result);
 
+  Runtime& runtime_;
   GatewayCounters& counters_;
+  const std::shared_ptr<GuestStatistics> statistics_;
   ExportHandle& handle_;
   CommandConnection& connection_;
   const Handlers handlers_;

@@ -90,6 +90,7 @@ class ExportHandle {
   ExportHandle& operator=(const ExportHandle&) = delete;
   ~ExportHandle() { handle_close(); }
 
+  const ConnectionGroup& get_group() const { return *group_; }
   AttachedVolume& get_volume() const { return *group_->data; }
   // Whether the client can continue after the gateway has closed this connection.
   bool may_abort_connection() const;

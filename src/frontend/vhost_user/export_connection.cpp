@@ -54,8 +54,7 @@ void ExportConnection::handle_open_result(Result<OpenedExport> result) {
   memory_ = std::make_unique<MemoryBudget::Account>(
       context_.memory, handle_->get_volume().get_info().id, handlers_.on_changed);
   executor_ = std::make_unique<CommandExecutor>(
-      context_.runtime, context_.command_groups, context_.counters, *handle_, *this,
-      !result->is_read_only,
+      context_, *handle_, *this, !result->is_read_only,
       CommandExecutor::Handlers{
           .on_finished = std::bind_front(&ExportConnection::handle_result, this),
           .on_idle = handlers_.on_changed});

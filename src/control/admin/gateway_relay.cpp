@@ -1,10 +1,10 @@
-#include "control/admin/socket_relay.h"
+#include "control/admin/gateway_relay.h"
 
 #include "control/admin/query_service.h"
 
 namespace buddy {
 
-void SocketRelay::handle_request(ConnectionId connection, const proto::AdminRequest& request) {
+void GatewayRelay::handle_request(ConnectionId connection, const proto::AdminRequest& request) {
   calls_.erase(connection);
   const Result<std::set<ConnectionId>> gateways = select_gateways(request);
   if (!gateways || gateways->empty()) {
@@ -17,20 +17,20 @@ void SocketRelay::handle_request(ConnectionId connection, const proto::AdminRequ
   }
 }
 
-void SocketRelay::handle_reply(ConnectionId gateway, const proto::AdminReply& reply) {
-  count_reply(gateway, reply.request_id(), reply);
+void GatewayRelay::handle_reply(ConnectionId gateway, const proto::AdminReply& reply) {
+  merge_reply(gateway, reply.request_id(), reply);
 }
 
-void SocketRelay::handle_closed_connection(ConnectionId connection) {
+void GatewayRelay::handle_closed_connection(ConnectionId connection) {
   calls_.erase(connection);
   if (calls_.empty()) return;
   proto::AdminReply reply;
   reply.set_error_code(to_integer(ErrorCode::kUnavailable));
   reply.set_error_message("the gateway has disconnected");
-  count_reply(connection, std::nullopt, reply);
+  merge_reply(connection, std::nullopt, reply);
 }
 
-Result<std::set<ConnectionId>> SocketRelay::select_gateways(
+Result<std::set<ConnectionId>> GatewayRelay::select_gateways(
     const proto::AdminRequest& request) const {
   if (request.has_open_socket()) {
     const std::string& name = request.open_socket().gateway();
@@ -38,8 +38,10 @@ Result<std::set<ConnectionId>> SocketRelay::select_gateways(
     if (gateway != ConnectionId{}) return std::set{gateway};
     return make_error(ErrorCode::kUnavailable, "gateway {:?} is not connected", name);
   }
-  // A gateway follows the route of each volume for which it has a socket.
-  return find_volume(state_, request.check_sockets().name()).map([&](const Volume* volume) {
+  // A gateway follows the route of each volume for which it has a socket or a connection.
+  const proto::ShowVolume& subject =
+      request.has_list_guests() ? request.list_guests() : request.check_sockets();
+  return find_volume(state_, subject.name()).map([&](const Volume* volume) {
     std::set<ConnectionId> gateways;
     for (const ConnectionId subscriber : subscriptions_.get_connections(volume->id)) {
       if (processes_.is_gateway(subscriber)) gateways.insert(subscriber);
@@ -48,17 +50,20 @@ Result<std::set<ConnectionId>> SocketRelay::select_gateways(
   });
 }
 
-void SocketRelay::count_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
-                              proto::AdminReply reply) {
+void GatewayRelay::merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
+                               const proto::AdminReply& reply) {
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     auto& [caller, call] = *entry;
-    if (request_id.value_or(call.request_id) != call.request_id ||
-        call.awaited_gateways.erase(gateway) == 0 || !call.awaited_gateways.empty()) {
+    if (request_id.value_or(call.request_id) == call.request_id &&
+        call.awaited_gateways.erase(gateway) > 0) {
+      call.reply.MergeFrom(reply);
+    }
+    if (!call.awaited_gateways.empty()) {
       ++entry;
       continue;
     }
-    reply.set_request_id(call.request_id);
-    connections_.send_message(caller, FrameType::kAdminReply, reply);
+    call.reply.set_request_id(call.request_id);
+    connections_.send_message(caller, FrameType::kAdminReply, call.reply);
     entry = calls_.erase(entry);
   }
 }

@@ -9,20 +9,19 @@
 
 namespace buddy {
 
-// Passes the requests about vhost-user sockets to gateways, which have no port for commands, and
-// returns their answers. Nothing is durable: the requests can be repeated, and each gateway stores
-// its own sockets.
-class SocketRelay {
+// Passes requests to gateways, which have no port for commands, and returns their merged answers.
+// Nothing is durable: the requests can be repeated, and each gateway stores its own sockets.
+class GatewayRelay {
  public:
-  SocketRelay(const ClusterState& state, ConnectionTable& connections,
-              const ProcessRegistry& processes, const SubscriptionTable& subscriptions)
+  GatewayRelay(const ClusterState& state, ConnectionTable& connections,
+               const ProcessRegistry& processes, const SubscriptionTable& subscriptions)
       : state_(state),
         connections_(connections),
         processes_(processes),
         subscriptions_(subscriptions) {}
 
   static bool is_relayed(const proto::AdminRequest& request) {
-    return request.has_open_socket() || request.has_check_sockets();
+    return request.has_open_socket() || request.has_check_sockets() || request.has_list_guests();
   }
 
   // Replaces the connection's unanswered request.
@@ -34,12 +33,13 @@ class SocketRelay {
   struct Call {
     uint64_t request_id = 0;
     std::set<ConnectionId> awaited_gateways;
+    proto::AdminReply reply{};  // It has an error if any gateway's has.
   };
 
   Result<std::set<ConnectionId>> select_gateways(const proto::AdminRequest& request) const;
-  // Sends `reply` to the callers for which `gateway` was the last to answer.
-  void count_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
-                   proto::AdminReply reply);
+  // Also answers the callers for which `gateway` was the last to answer.
+  void merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
+                   const proto::AdminReply& reply);
 
   const ClusterState& state_;
   ConnectionTable& connections_;
