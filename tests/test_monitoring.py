@@ -60,6 +60,9 @@ def test_gateway_loops_share_their_controller_connections(create_cluster):
         page = fetch_text(addresses["controller-1"], "/metrics")
         return int(re.search(r"^buddy_controller_connections (\d+)", page, re.MULTILINE)[1])
 
+    # Each dashboard connects at its first use.
+    for controller in cluster.get_processes("controller").values():
+        fetch_text(controller["dashboard_address"], "/api/summary")
     initial_count = fetch_connection_count()
     for name in create_volumes(cluster, 16):
         cluster.write_volume(name, SECTOR)
