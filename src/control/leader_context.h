@@ -9,6 +9,7 @@
 #include "control/failover/grant_table.h"
 #include "control/log/replicated_log.h"
 #include "control/membership/heartbeat_monitor.h"
+#include "control/space/space_accounts.h"
 #include "control/work_queue.h"
 
 namespace buddy {
@@ -57,6 +58,7 @@ class LeaderContext {
   HeartbeatMonitor& monitor;
   ConnectionTable& connections;
   GrantTable grants;
+  SpaceAccounts space{state, monitor, queue};
   WorkQueue work{runtime};
   proto::ControlStatus counts;
 

@@ -97,21 +97,17 @@ Result<> ChangeWriter::resize_volume(const Request& request) {
                       volume.name, volume.size_bytes, size_bytes);
   }
   const uint64_t growth_bytes = size_bytes - volume.size_bytes;
-  for (const Copy& copy : volume.copies) {
-    const Disk& disk = context_.get_disk(copy.disk);
-    const uint64_t free_bytes = placement_.get_reservable_bytes(disk);
-    if (!copy.is_reserved || free_bytes >= growth_bytes) continue;
+  if (const Disk* disk = context_.space.find_limiting_disk(volume, growth_bytes)) {
     return make_error(ErrorCode::kNoSpace,
                       "no space to grow volume '{}' by {}: server {} has {} free", volume.name,
-                      format_size(growth_bytes), disk.server->name, format_size(free_bytes));
+                      format_size(growth_bytes), disk->server->name,
+                      format_size(context_.space.get_reservable_bytes(*disk)));
   }
   proto::LogEntry entry = make_entry(request);
   entry.mutable_change_volume()->set_volume(to_integer(volume.id));
   entry.mutable_change_volume()->set_size_bytes(size_bytes);
   context_.add_volume_entry(volume.id, std::move(entry));
-  for (const Copy& copy : volume.copies) {
-    if (copy.is_reserved) placement_.hold_space(context_.get_disk(copy.disk), growth_bytes);
-  }
+  context_.space.hold_growth(volume, growth_bytes);
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "control/membership/fleet_statistics.h"
 #include "control/membership/heartbeat_monitor.h"
+#include "control/space/space_ledger.h"
 
 namespace buddy {
 
@@ -35,8 +36,9 @@ class DiskPresence {
   bool is_absence_unconfirmed(const Disk& disk) const;
   // Its pairs serve no write until an overdue operation has finished.
   bool is_hung(const Disk& disk) const;
-  bool lacks_spare_space(const Disk& disk) const {
-    return monitor_.get_status(disk).lacks_spare_space;
+  bool blocks_writes(const Copy& copy) const {
+    const Disk& disk = *state_.disks.find(copy.disk);
+    return SpaceLedger(state_.settings, disk, monitor_.get_status(disk)).blocks_writes(&copy);
   }
   IntactCopies get_intact_copies() const { return monitor_.get_intact_copies(); }
   // Processes that run may not have connected yet.

@@ -6,6 +6,9 @@
 
 namespace buddy {
 
+// Adds the first few of `warnings`, and the number of the others.
+void add_warnings(const char* code, const std::vector<std::string>& warnings,
+                  proto::ClusterStatus& status);
 // Sets the count of damaged blocks, and adds a warning for each of the first few disks with any.
 void describe_damage(const ClusterState& state, proto::ClusterStatus& status);
 // Says whether the blocks that no repair has restored are in the live volume or in snapshots.
@@ -18,18 +21,6 @@ void describe_restarts(const ClusterState& state, const std::set<std::string>& a
 // Adds the findings about volumes that wait for a budget or for a spare server, from
 // `status.reasons`.
 void describe_blocked_volumes(proto::ClusterStatus& status);
-// Adds a warning for each of the first few disks with snapshots that are nearly full, or lack the
-// headroom for a volume's next snapshot, and for volumes whose snapshots prevent a rebuild.
-void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
-                             proto::ClusterStatus& status);
-// Adds a warning for each of the first few servers with quarantined stores, if they are nearly full
-// or `status` has the finding recovery_lacks_space.
-void describe_quarantined_space(const ClusterState& state, const HeartbeatMonitor& monitor,
-                                proto::ClusterStatus& status);
-// Adds a warning for each of the first few servers whose file system is nearly full, and will fill
-// before their capacity does.
-void describe_file_system_space(const ClusterState& state, const HeartbeatMonitor& monitor,
-                                proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose registration is being refused.
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status);
 

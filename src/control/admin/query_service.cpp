@@ -10,7 +10,7 @@
 #include "control/cells/cell_services.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/membership/cluster_version.h"
-#include "control/placement/placement.h"
+#include "control/space/space_warnings.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -85,14 +85,13 @@ void set_reply_error(proto::AdminReply& reply, const Error& error) {
   reply.set_error_message(error.message);
 }
 
-bool is_rollback_blocked_by_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+bool is_rollback_blocked_by_space(const ClusterState& state, const LedgerSource& get_ledger,
                                   const Volume& volume) {
   const proto::Lineage& lineage = volume.get_lineage();
   if (!lineage.has_rollback() || lineage.rollback().needs_space()) return false;
   return std::ranges::any_of(volume.copies, [&](const Copy& copy) {
-    const DiskStatus& status = monitor.get_status(*state.disks.find(copy.disk));
-    return volume.is_member(copy.disk) && (status.condition == proto::CONDITION_FULL_DISK ||
-                                           (!copy.is_reserved && status.lacks_spare_space));
+    return volume.is_member(copy.disk) &&
+           !get_ledger(*state.disks.find(copy.disk)).can_store(&copy, 0);
   });
 }
 
@@ -212,7 +211,7 @@ VolumeHealth QueryService::get_health(const Volume& volume) const {
     return assess_volume(state_, presence_, volume, true, stall);
   }
   if (health.state != proto::VOLUME_UNAVAILABLE && health.state != proto::VOLUME_UNKNOWN &&
-      is_rollback_blocked_by_space(state_, monitor_, volume)) {
+      is_rollback_blocked_by_space(state_, get_ledger_, volume)) {
     return {proto::VOLUME_UNAVAILABLE, "its rollback waits, because a member has no space for it",
             "free space on both members, the return of an absent member, or a server with spare "
             "space",
@@ -380,8 +379,7 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
     if (!status.is_reachable) {
       summary.set_absent_seconds(to_seconds(runtime_.get_time() - status.change_time));
     }
-    summary.set_capacity_bytes(summary.capacity_bytes() +
-                               subtract_saturating(disk.capacity_bytes, status.quarantined_bytes));
+    summary.set_capacity_bytes(summary.capacity_bytes() + get_ledger_(disk).get_capacity_bytes());
     summary.set_reserved_bytes(summary.reserved_bytes() + disk.reserved_bytes);
     summary.set_used_bytes(summary.used_bytes() + status.used_bytes);
     summary.set_copy_count(summary.copy_count() + disk.volumes.size());
@@ -412,7 +410,7 @@ proto::ClusterStatus QueryService::get_status() {
   const MonotonicTime now = runtime_.get_time();
   if (now >= summary_expiry_time_) {
     count_volumes();
-    describe_snapshot_space(state_, monitor_, volume_summary_);
+    describe_snapshot_space(state_, get_ledger_, volume_summary_);
     summary_expiry_time_ = now + kSummaryLifetimePerVolume * state_.volumes.size();
   }
   proto::ClusterStatus status = volume_summary_;
@@ -432,7 +430,7 @@ proto::ClusterStatus QueryService::get_status() {
     if (const Result<> result = leader_->log_verifier.check_log(); !result)
       add_finding(status, proto::VERDICT_CRITICAL, "log_unverified", result.error().message);
     leader_->planner.describe_recovery(status);
-    describe_quarantined_space(state_, monitor_, status);
+    describe_quarantined_space(state_, monitor_, get_ledger_, status);
     describe_file_system_space(state_, monitor_, status);
     if (leader_->cells != nullptr) leader_->cells->add_findings(status);
   }
@@ -504,8 +502,7 @@ void QueryService::add_server_evidence(HealthEvidence& evidence) const {
       if (!monitor_.is_alive(disk) || server.mode != proto::MODE_ACTIVE) continue;
       evidence.usable_capacity_bytes += disk.capacity_bytes;
       evidence.largest_disk_bytes = std::max(evidence.largest_disk_bytes, disk.capacity_bytes);
-      free_bytes = std::max(
-          free_bytes, compute_reservable_bytes(state_.settings, disk, monitor_.get_status(disk)));
+      free_bytes = std::max(free_bytes, get_ledger_(disk).get_reservable_bytes());
     }
   }
   std::ranges::sort(largest_free_bytes, std::greater());
@@ -544,8 +541,7 @@ void QueryService::count_volumes() {
   for (const Disk* disk : state_.disks_by_index) {
     if (disk->is_lost || disk->server->mode != proto::MODE_ACTIVE) continue;
     uint64_t& bytes = largest_reservable_bytes[disk->server->zone_index];
-    bytes = std::max(bytes,
-                     compute_reservable_bytes(state_.settings, *disk, monitor_.get_status(*disk)));
+    bytes = std::max(bytes, get_ledger_(*disk).get_reservable_bytes());
   }
   const auto fits_in_other_zone = [&](const Volume& volume, size_t own_zone_index) {
     for (size_t index = 0; index < largest_reservable_bytes.size(); ++index) {
@@ -614,13 +610,11 @@ proto::GroupSummary QueryService::describe_fleet() const {
       const Disk& disk = *state_.disks.find(id);
       const DiskStatus& status = monitor_.get_status(disk);
       is_up = is_up && monitor_.is_alive(disk);
-      group.set_capacity_bytes(group.capacity_bytes() +
-                               subtract_saturating(disk.capacity_bytes, status.quarantined_bytes));
+      group.set_capacity_bytes(group.capacity_bytes() + get_ledger_(disk).get_capacity_bytes());
       group.set_reserved_bytes(group.reserved_bytes() + disk.reserved_bytes);
       group.set_used_bytes(group.used_bytes() + status.used_bytes);
       if (!monitor_.is_alive(disk) || server.mode != proto::MODE_ACTIVE) continue;
-      group.set_free_bytes(group.free_bytes() +
-                           compute_reservable_bytes(state_.settings, disk, status));
+      group.set_free_bytes(group.free_bytes() + get_ledger_(disk).get_reservable_bytes());
     }
     group.set_server_count(1);
     group.set_up_server_count(is_up ? 1 : 0);

@@ -91,6 +91,10 @@ class QueryService {
   const ProcessRegistry& processes_;
   const ConnectionTable& connections_;
   const LeaderSources* leader_;
+  const LedgerSource get_ledger_ = [this](const Disk& disk) {
+    return leader_ != nullptr ? leader_->context.space.get_ledger(disk)
+                              : SpaceLedger(state_.settings, disk, monitor_.get_status(disk));
+  };
   // The volume counts and reasons, which take a scan of all volumes.
   proto::ClusterStatus volume_summary_;
   HealthEvidence volume_evidence_;

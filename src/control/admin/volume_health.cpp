@@ -186,8 +186,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   }
 
   const auto is_limited_by_space = [&](const Copy& copy) {
-    return !copy.is_reserved && volume.is_member(copy.disk) &&
-           disks.lacks_spare_space(*state.disks.find(copy.disk));
+    return volume.is_member(copy.disk) && disks.blocks_writes(copy);
   };
   if (std::ranges::any_of(volume.copies, is_limited_by_space)) {
     return make_degraded("writes wait, because a member has neither a reservation nor spare space",

@@ -17,11 +17,8 @@ bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const
   return std::ranges::find(disks, to_integer(disk.id)) != disks.end();
 }
 
-// Whether `disk` would take no write of `volume`. See replication/spare_space.h.
 bool is_limited_by_space(const LeaderContext& context, const Volume& volume, const Disk& disk) {
-  const Copy* copy = volume.find_copy(disk.id);
-  return context.monitor.get_status(disk).lacks_spare_space &&
-         (copy == nullptr || !copy->is_reserved);
+  return context.space.get_ledger(disk).blocks_writes(volume.find_copy(disk.id));
 }
 
 bool is_limited_by_partition(const LeaderContext& context, const proto::ServerMessage& message) {

@@ -77,19 +77,20 @@ uint64_t estimate_held_bytes(const Volume& volume, const proto::LineageReport& r
 }
 
 // The space that no reservation can take on any disk with a whole copy of `volume`.
-uint64_t compute_shared_bytes(const ClusterState& state, const Volume& volume) {
+uint64_t compute_shared_bytes(const LeaderContext& context, const Volume& volume) {
   uint64_t bytes = UINT64_MAX;
   for (const Copy& copy : volume.copies) {
     if (!copy.is_reserved) continue;
-    bytes = std::min(bytes, compute_margin_bytes(state.settings, *state.disks.find(copy.disk),
-                                                 /*is_repair=*/true));
+    const Disk& disk = context.get_disk(copy.disk);
+    bytes = std::min(bytes, disk.capacity_bytes - context.space.get_ledger(disk).get_limit_bytes(
+                                                      /*is_rebuild=*/true));
   }
   return bytes;
 }
 
 // Charges the volume for what its snapshots hold, plus `headroom_bytes` for their growth. The
 // uncharged part of their worst case fits in the shared space, so one volume cannot fill a disk.
-void charge_snapshots(const ClusterState& state, const Volume& volume,
+void charge_snapshots(const LeaderContext& context, const Volume& volume,
                       const proto::LineageReport& report, uint64_t headroom_bytes,
                       proto::Lineage& lineage) {
   const uint64_t held_bytes = estimate_held_bytes(volume, report);
@@ -97,7 +98,7 @@ void charge_snapshots(const ClusterState& state, const Volume& volume,
   const uint64_t min_headroom_bytes = report.stored_bytes() / 100;
   lineage.set_held_bytes(report.held_bytes());
   const uint64_t max_bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
-  uint64_t min_bytes = subtract_saturating(max_bytes, compute_shared_bytes(state, volume));
+  uint64_t min_bytes = subtract_saturating(max_bytes, compute_shared_bytes(context, volume));
   // Only a new snapshot raises the worst case.
   if (lineage.decided_sequence() == volume.get_lineage().decided_sequence())
     min_bytes = std::min(min_bytes, lineage.snapshot_bytes());
@@ -129,7 +130,7 @@ void add_recovered_snapshot(LeaderContext& context, const Volume& volume,
   snapshot.set_size_bytes(volume.size_bytes);
   std::rotate(std::find_if(snapshots.begin(), snapshots.end() - 1, is_pending), snapshots.end() - 1,
               snapshots.end());
-  charge_snapshots(context.state, volume, report, /*headroom_bytes=*/0, lineage);
+  charge_snapshots(context, volume, report, /*headroom_bytes=*/0, lineage);
 }
 
 // Records that a pending request has failed with `code`.
@@ -404,7 +405,7 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
   if (report.held_bytes() == lineage.held_bytes()) return;
   // Growth consumes the headroom first. The blocks exist, so a lack of space cannot refuse them.
   charge_snapshots(
-      context_.state, *volume, report,
+      context_, *volume, report,
       subtract_saturating(lineage.snapshot_bytes(),
                           std::max(estimate_held_bytes(*volume, report), lineage.held_bytes())),
       lineage);
@@ -427,7 +428,7 @@ void LineageService::decide_rollback_space(const Volume& volume,
   proto::Lineage lineage = volume.get_lineage();
   lineage.mutable_rollback()->clear_needs_space();
   if (has_snapshot_after_rollback_target(lineage) && report.rollback_bytes() > 0)
-    charge_snapshots(context_.state, volume, report, report.rollback_bytes(), lineage);
+    charge_snapshots(context_, volume, report, report.rollback_bytes(), lineage);
   const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
   lineage.set_snapshot_bytes(std::max(lineage.snapshot_bytes(), previous_bytes));
   const uint64_t growth_bytes = lineage.snapshot_bytes() - previous_bytes;
@@ -453,15 +454,11 @@ void LineageService::decide_rollback_space(const Volume& volume,
 bool LineageService::can_store_rollback(const Volume& volume, uint64_t rollback_bytes) {
   if (rollback_bytes == 0) return true;
   const auto has_space = [&](const Disk& disk) {
-    const DiskStatus& status = context_.monitor.get_status(disk);
-    if (status.condition == proto::CONDITION_FULL_DISK) return false;
-    if (const Copy* copy = volume.find_copy(disk.id); copy != nullptr && copy->is_reserved)
-      return true;
     uint64_t needed_bytes = rollback_bytes;
     for (const auto& [id, bytes] : admitted_rollback_bytes_) {
       if (context_.state.volumes.find(id)->is_member(disk.id)) needed_bytes += bytes;
     }
-    return needed_bytes < estimate_spare_bytes(disk, status);
+    return context_.space.get_ledger(disk).can_store(volume.find_copy(disk.id), needed_bytes);
   };
   const Disk& primary = context_.get_disk(volume.primary);
   if (!has_space(primary)) return false;
@@ -502,7 +499,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
     request_ids.push_back(snapshot.request_id());
     if (&snapshot == last) break;
   }
-  charge_snapshots(context_.state, volume, report,
+  charge_snapshots(context_, volume, report,
                    estimate_new_snapshot_bytes(volume, report.held_bytes()), lineage);
   const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
   if (try_reserve_space(volume, subtract_saturating(lineage.snapshot_bytes(), previous_bytes))) {
@@ -543,14 +540,9 @@ void LineageService::handle_stored_lineage(const Disk& sender, const proto::Stor
 }
 
 bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes) {
-  const auto lacks_space = [&](const Copy& copy) {
-    return copy.is_reserved &&
-           placement_.get_reservable_bytes(context_.get_disk(copy.disk)) <= growth_bytes;
-  };
-  if (std::ranges::any_of(volume.copies, lacks_space)) return false;
-  for (const Copy& copy : volume.copies) {
-    if (copy.is_reserved) placement_.hold_space(context_.get_disk(copy.disk), growth_bytes);
-  }
+  // A disk without reservable space also refuses a snapshot that needs none yet.
+  if (context_.space.find_limiting_disk(volume, growth_bytes + 1) != nullptr) return false;
+  context_.space.hold_growth(volume, growth_bytes);
   return true;
 }
 

@@ -2,13 +2,11 @@
 
 #include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
-#include "rpc/space_limits.h"
 
 namespace buddy {
 namespace {
 
 constexpr size_t kSampleCount = 32;
-constexpr uint32_t kNearlyFullMarginPercent = 5;
 // A lost disk is replaced as slowly as the partner that shares most with it can send. So for a new
 // volume, the bytes that a partner shares with the first member add to its load with this weight.
 constexpr uint64_t kSharedBytesWeight = 4;
@@ -42,63 +40,15 @@ double hash_copy(VolumeId volume, DiskId disk) {
   return static_cast<double>((hash ^ hash >> 32) * 0xbf58476d1ce4e5b9 >> 40) / (1 << 24);
 }
 
-uint64_t get_percentage(uint64_t value, uint32_t percent) {
-  return value * percent / 100;
-}
-
-// What `disk` stores outside its reservations.
-uint64_t compute_excess_bytes(const Disk& disk, const DiskStatus& status) {
-  return status.quarantined_bytes +
-         std::max(status.unreserved_bytes,
-                  subtract_saturating(status.used_bytes, disk.reserved_bytes));
-}
-
-uint64_t compute_free_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                            uint64_t excess_bytes, bool is_repair) {
-  const uint64_t limit_bytes =
-      disk.capacity_bytes - compute_margin_bytes(settings, disk, is_repair);
-  return subtract_saturating(subtract_saturating(limit_bytes, disk.reserved_bytes), excess_bytes);
-}
-
-bool lacks_second_copy(const Volume& volume) {
-  return !volume.is_complete(volume.primary) || !volume.is_complete(volume.buddy);
-}
-
 // A rebuild may complete the partial copy of a former empty buddy, which is kept until then.
 bool can_take_full_copy(const Volume& volume, const Disk& disk) {
   const Copy* copy = volume.find_copy(disk.id);
   return !disk.is_unverified(volume) &&
          (copy == nullptr ||
-          (!copy->is_reserved && !volume.is_member(disk.id) && lacks_second_copy(volume)));
+          (!copy->is_reserved && !volume.is_member(disk.id) && volume.lacks_second_copy()));
 }
 
 }  // namespace
-
-uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                              bool is_repair) {
-  const uint32_t reserve_percent = settings.space_reserve_percent();
-  return disk.capacity_bytes -
-         get_percentage(disk.capacity_bytes,
-                        100 - settings.space_floor_percent() - reserve_percent) -
-         (is_repair ? get_percentage(disk.capacity_bytes, reserve_percent) / 2 : 0);
-}
-
-uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                                  const DiskStatus& status, bool is_repair) {
-  return compute_free_bytes(settings, disk, compute_excess_bytes(disk, status), is_repair);
-}
-
-uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status) {
-  if (status.lacks_spare_space) return 0;
-  return subtract_saturating(get_percentage(disk.capacity_bytes, kMaxClaimedPercent),
-                             status.claimed_bytes + status.quarantined_bytes);
-}
-
-bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
-                    const DiskStatus& status) {
-  return compute_reservable_bytes(settings, disk, status) <
-         get_percentage(disk.capacity_bytes, kNearlyFullMarginPercent);
-}
 
 const std::vector<DiskId>& Placement::get_partners(const Disk& disk) {
   if (disk.index >= partners_.size()) partners_ = build_partner_graph(context_.state);
@@ -114,31 +64,6 @@ bool Placement::is_usable(const Disk& disk) {
 bool Placement::is_on_probation(const Disk& disk) const {
   return context_.runtime.get_time() <
          context_.monitor.get_status(disk).placement_exclusion_deadline;
-}
-
-Placement::PendingLoad& Placement::get_pending_load(const Disk& disk) {
-  if (disk.index >= pending_loads_.size()) pending_loads_.resize(context_.state.disks.size());
-  return pending_loads_[disk.index];
-}
-
-uint64_t Placement::get_reservable_bytes(const Disk& disk, const Volume* volume) {
-  const bool is_repair = volume != nullptr && lacks_second_copy(*volume);
-  uint64_t excess_bytes = compute_excess_bytes(disk, context_.monitor.get_status(disk));
-  if (is_repair && excess_bytes > 0) {
-    // The rest of the reservation is unwritten, or is the volume's own temporary data on `disk`.
-    const uint64_t overlap_bytes = subtract_saturating(volume->get_reserved_bytes(),
-                                                       estimate_missing_bytes_(*volume, disk.id));
-    excess_bytes = subtract_saturating(excess_bytes, overlap_bytes);
-  }
-  return subtract_saturating(
-      compute_free_bytes(context_.state.settings, disk, excess_bytes, is_repair),
-      get_pending_load(disk).reserved_bytes);
-}
-
-void Placement::hold_space(const Disk& disk, uint64_t size_bytes) {
-  get_pending_load(disk).reserved_bytes += size_bytes;
-  context_.queue.call_when_applied(
-      [this, &disk, size_bytes] { get_pending_load(disk).reserved_bytes -= size_bytes; });
 }
 
 template <typename Scorer>
@@ -178,12 +103,10 @@ const Disk* Placement::choose_partner(const Disk& member, const Scorer& get_scor
 std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes,
                                                           const Volume* volume) {
   if (disk.server->mode != proto::MODE_ACTIVE || is_on_probation(disk) ||
-      get_reservable_bytes(disk, volume) < size_bytes) {
+      context_.space.get_reservable_bytes(disk, volume) < size_bytes) {
     return std::nullopt;
   }
-  const uint64_t reserved_bytes =
-      disk.reserved_bytes + get_pending_load(disk).reserved_bytes + size_bytes;
-  return static_cast<double>(reserved_bytes) / static_cast<double>(disk.capacity_bytes);
+  return context_.space.get_ledger(disk).get_utilization(static_cast<int64_t>(size_bytes));
 }
 
 const Disk* Placement::choose_reserved_partner(
@@ -243,23 +166,23 @@ std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
   shared_bytes_[std::minmax(pair.primary->id, pair.buddy->id)] += size_bytes;
 
   const auto get_primary_rank = [&](const Disk& disk) {
-    const uint64_t count = disk.primary_count + get_pending_load(disk).primary_count;
+    const uint64_t count = disk.primary_count + queued_primary_counts_[disk.id];
     return std::pair(!is_preferred(disk),
                      static_cast<double>(count) / static_cast<double>(disk.capacity_bytes));
   };
   if (get_primary_rank(*pair.buddy) < get_primary_rank(*pair.primary)) {
     std::swap(pair.primary, pair.buddy);
   }
-  ++get_pending_load(*pair.primary).primary_count;
-  get_pending_load(*pair.primary).reserved_bytes += size_bytes;
-  get_pending_load(*pair.buddy).reserved_bytes += size_bytes;
+  ++queued_primary_counts_[pair.primary->id];
+  for (const Disk* disk : {pair.primary, pair.buddy})
+    context_.space.add_queued_bytes(*disk, static_cast<int64_t>(size_bytes));
   return pair;
 }
 
 void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
-  --get_pending_load(*pair.primary).primary_count;
-  get_pending_load(*pair.primary).reserved_bytes -= size_bytes;
-  get_pending_load(*pair.buddy).reserved_bytes -= size_bytes;
+  --queued_primary_counts_[pair.primary->id];
+  for (const Disk* disk : {pair.primary, pair.buddy})
+    context_.space.add_queued_bytes(*disk, -static_cast<int64_t>(size_bytes));
 }
 
 const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member,
@@ -285,7 +208,6 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
                                           const DiskFilter& is_allowed, bool ignores_floor,
                                           const std::vector<const Disk*>* candidates) {
   const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
-  const uint32_t floor_percent = context_.state.settings.space_floor_percent();
   buddy_loads_.update_ranks();
   const auto get_load = [&](DiskId disk) {
     return buddy_loads_.get_rank(disk) + hash_copy(volume.id, disk);
@@ -305,11 +227,8 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     const ServerRecord& server = *disk.server;
     if (!are_independent(disk, proposer) || volume.find_copy(disk.id) != nullptr)
       return std::nullopt;
-    const uint64_t limit_bytes = get_percentage(disk.capacity_bytes, 100 - floor_percent);
-    const bool has_space =
-        context_.monitor.get_status(disk).used_bytes <
-        subtract_saturating(limit_bytes, context_.monitor.get_status(disk).quarantined_bytes);
-    if (!(has_space || ignores_floor) || !is_allowed(disk)) return std::nullopt;
+    const SpaceLedger ledger = context_.space.get_ledger(disk);
+    if (!(ledger.is_below_floor() || ignores_floor) || !is_allowed(disk)) return std::nullopt;
     const bool is_failing =
         (&server == absent.server && !absent.is_lost) || has_failing_loop(server, is_allowed);
     const int penalty =
@@ -317,11 +236,11 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (is_in_preferred_zone(server) ? 0 : kIsOutsidePreferredZone) +
         (is_failing && !is_bug_seeded("loops_of_failing_server_are_candidates") ? kOnFailingServer
                                                                                 : 0) +
-        (context_.monitor.get_status(disk).lacks_spare_space ? kLacksSpareSpace : 0) +
+        (ledger.blocks_writes(nullptr) ? kLacksSpareSpace : 0) +
         (is_on_probation(disk) ? kIsOnProbation : 0) +
         (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
-        (get_reservable_bytes(disk) < volume.get_reserved_bytes() ? kLacksSpaceForFullCopy : 0);
+        (ledger.get_reservable_bytes() < volume.get_reserved_bytes() ? kLacksSpaceForFullCopy : 0);
     return Score{penalty, get_load(disk.id)};
   };
   Choice best;

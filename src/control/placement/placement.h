@@ -1,6 +1,6 @@
 #pragma once
 
-// Chooses disks for new volumes, empty buddies and full copies, and accounts for their space.
+// Chooses disks for new volumes, empty buddies and full copies.
 //
 // Two members are never on one host. Beyond that, the preferences in order are: different zones,
 // a warm link, different racks, balance. A preference that cannot be met never blocks a choice.
@@ -18,22 +18,6 @@
 
 namespace buddy {
 
-// What new volumes and full copies may still reserve on `disk`, above the floor and the reserve.
-// The data of copies without a reservation counts beside the reservations.
-uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                                  const DiskStatus& status, bool is_repair = false);
-
-// The part of `disk` that a reservation must leave free.
-uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                              bool is_repair);
-
-// What copies without a reservation may still add to `disk`, as of its last heartbeat.
-uint64_t estimate_spare_bytes(const Disk& disk, const DiskStatus& status);
-
-// Whether `disk` is within 5% of its capacity of refusing new volumes and snapshots.
-bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
-                    const DiskStatus& status);
-
 class Placement {
  public:
   struct Pair {
@@ -42,15 +26,7 @@ class Placement {
   };
   using DiskFilter = std::function<bool(const Disk&)>;
 
-  // See CopySizes::estimate_missing_bytes.
-  using MissingBytesEstimator = std::function<uint64_t(const Volume&, DiskId)>;
-
   explicit Placement(LeaderContext& context) : context_(context), buddy_loads_(context) {}
-
-  // Call it before the first query for a volume that lacks its second copy.
-  void set_missing_bytes_estimator(MissingBytesEstimator estimator) {
-    estimate_missing_bytes_ = std::move(estimator);
-  }
 
   // Call it when a disk or the settings have changed.
   void invalidate_partners() { partners_.clear(); }
@@ -60,12 +36,6 @@ class Placement {
   bool is_usable(const Disk& disk);
   // See DiskStatus::placement_exclusion_deadline.
   bool is_on_probation(const Disk& disk) const;
-  // compute_reservable_bytes, less the reservations that are still queued. A `volume` that lacks
-  // its second copy may also use half of the reserve, and only the bytes that its fill brings must
-  // fit beside the unreserved data.
-  uint64_t get_reservable_bytes(const Disk& disk, const Volume* volume = nullptr);
-  // Counts `size_bytes` on `disk` until the changes queued so far have been applied.
-  void hold_space(const Disk& disk, uint64_t size_bytes);
 
   // Counts the choice in the disks' pending reservations, which the caller undoes with
   // release_pair once the volume has been applied or abandoned.
@@ -92,14 +62,7 @@ class Placement {
     const Disk* disk = nullptr;
     Score score;
   };
-  // What the queued changes will add to a disk.
-  struct PendingLoad {
-    uint64_t reserved_bytes = 0;
-    uint64_t primary_count = 0;
-  };
 
-  // The reference is valid until the next call.
-  PendingLoad& get_pending_load(const Disk& disk);
   template <typename Scorer>
   void consider_disk(const Disk& disk, const Scorer& get_score, Choice& best);
   // Searches a sample of the fleet, then all of it unless the penalty is at most `good_penalty`.
@@ -120,10 +83,9 @@ class Placement {
   void refresh_shared_bytes();
 
   LeaderContext& context_;
-  MissingBytesEstimator estimate_missing_bytes_;
   PartnerGraph partners_;
   BuddyLoads buddy_loads_;
-  std::vector<PendingLoad> pending_loads_;  // By Disk::index.
+  boost::unordered_flat_map<DiskId, uint64_t> queued_primary_counts_;
   // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.
   boost::unordered_flat_map<std::pair<DiskId, DiskId>, uint64_t> shared_bytes_;
   MonotonicTime next_refresh_time_ = MonotonicTime::min();

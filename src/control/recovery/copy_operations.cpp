@@ -46,7 +46,7 @@ CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
       statistics_(statistics),
       event_timer_(context.runtime.create_timer([this] { report_ended_fills(); })),
       recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {
-  placement.set_missing_bytes_estimator([this](const Volume& volume, DiskId target) {
+  context.space.set_missing_bytes_estimator([this](const Volume& volume, DiskId target) {
     return planner_->estimate_missing_bytes(volume, target);
   });
 }
@@ -136,7 +136,7 @@ LoadLevel CopyOperations::get_load_level(VolumeId volume) const {
 }
 
 uint64_t CopyOperations::get_reservable_bytes(DiskId disk, const Volume* volume) const {
-  return placement_.get_reservable_bytes(context_.get_disk(disk), volume);
+  return context_.space.get_reservable_bytes(context_.get_disk(disk), volume);
 }
 
 const std::vector<DiskId>& CopyOperations::get_partners(DiskId disk) const {
@@ -157,13 +157,12 @@ bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
   if (context_.grants.is_interrupted(id, kAttemptTimeout)) return false;
   const Volume& volume = *context_.state.volumes.find(id);
   const Copy* copy = volume.find_copy(disk_id);
-  const uint64_t size_bytes =
-      copy != nullptr && copy->is_reserved ? 0 : volume.get_reserved_bytes();
-  if (placement_.get_reservable_bytes(disk, &volume) < size_bytes) return false;
+  if (copy != nullptr && copy->is_reserved) return true;
+  if (get_reservable_bytes(disk_id, &volume) < volume.get_reserved_bytes()) return false;
   proto::LogEntry entry;
   *entry.mutable_reserve_copy() = make_copy_change(id, disk);
   context_.add_volume_entry(id, std::move(entry));
-  placement_.hold_space(disk, size_bytes);
+  context_.space.hold_copy(volume, disk);
   return true;
 }
 

@@ -42,6 +42,9 @@ class CopyOperations final : public RecoveryContext {
   double get_request_rate(VolumeId volume) const override;
   double get_busiest_volume_rate(DiskId disk) const override;
   LoadLevel get_load_level(VolumeId volume) const override;
+  SpaceLedger get_ledger(const Disk& disk) const override {
+    return context_.space.get_ledger(disk);
+  }
   uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const override;
   const std::vector<DiskId>& get_partners(DiskId disk) const override;
   DiskId choose_copy_target_except(const Volume& volume, DiskId remaining_member,

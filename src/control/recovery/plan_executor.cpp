@@ -110,9 +110,9 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   const Volume* volume = context_.get_state().volumes.find(id);
   if (volume != nullptr) update_hints(*volume, now);
   VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
-  rebalancer_.set_space_needed(
-      id, plan.step == PlanStep::kWait && plan.wait_reason == WaitReason::kNoSpace &&
-              !(volume->is_complete(volume->primary) && volume->is_complete(volume->buddy)));
+  rebalancer_.set_space_needed(id, plan.step == PlanStep::kWait &&
+                                       plan.wait_reason == WaitReason::kNoSpace &&
+                                       volume->lacks_second_copy());
   if (plan.step == PlanStep::kNone) rebalancer_.end_move(id);
   if (plan.step == PlanStep::kNone && plan.released_disk == DiskId{}) {
     const auto task = tasks_.find(id);

@@ -4,8 +4,6 @@
 #include <array>
 #include <utility>
 
-#include "control/placement/placement.h"
-
 namespace buddy {
 namespace {
 
@@ -23,11 +21,6 @@ constexpr double kUtilizationThreshold = 0.1;
 constexpr double kNearlyFullUtilizationThreshold = 0.02;
 // Roles swap only if the members' numbers of primaries, beyond half their copies, differ by more.
 constexpr int64_t kPrimaryThreshold = 4;
-
-double compute_utilization(const Disk& disk, int64_t added_bytes) {
-  return (static_cast<double>(disk.reserved_bytes) + static_cast<double>(added_bytes)) /
-         static_cast<double>(std::max<uint64_t>(disk.capacity_bytes, 1));
-}
 
 }  // namespace
 
@@ -122,18 +115,17 @@ bool Rebalancer::can_receive(DiskId disk) const {
 double Rebalancer::get_min_utilization(const Disk& disk, int64_t removed_bytes) const {
   const auto pending = pending_changes_.find(disk.id);
   if (pending != pending_changes_.end()) removed_bytes += pending->second.outgoing_bytes;
-  return compute_utilization(disk, -removed_bytes);
+  return context_.get_ledger(disk).get_utilization(-removed_bytes);
 }
 
 double Rebalancer::get_max_utilization(const Disk& disk, int64_t added_bytes) const {
   const auto pending = pending_changes_.find(disk.id);
   if (pending != pending_changes_.end()) added_bytes += pending->second.incoming_bytes;
-  return compute_utilization(disk, added_bytes);
+  return context_.get_ledger(disk).get_utilization(added_bytes);
 }
 
 double Rebalancer::get_target_utilization_limit(const Disk& source) const {
-  const bool is_urgent =
-      is_nearly_full(context_.get_state().settings, source, context_.get_disk_status(source.id));
+  const bool is_urgent = context_.get_ledger(source).is_nearly_full();
   return get_min_utilization(source) -
          (is_urgent ? kNearlyFullUtilizationThreshold : kUtilizationThreshold);
 }
@@ -276,7 +268,8 @@ void Rebalancer::make_rebuild_space(MonotonicTime now) {
     const Disk* disk = volume == nullptr ? nullptr : choose_disk_to_clear(*volume);
     if (disk == nullptr) continue;
     cleared_disk_ = disk->id;
-    if (get_min_utilization(*disk) == compute_utilization(*disk, 0)) move_volume_from(*disk);
+    if (get_min_utilization(*disk) == context_.get_ledger(*disk).get_utilization())
+      move_volume_from(*disk);
     return;
   }
 }
@@ -296,9 +289,8 @@ const Disk* Rebalancer::choose_disk_to_clear(const Volume& volume) const {
     if (!disks_.get_availability(disk->id).accepts_copies) continue;
     const uint64_t free_bytes = context_.get_reservable_bytes(disk->id, &volume);
     total_bytes += free_bytes;
-    const uint64_t margin_bytes = compute_margin_bytes(state.settings, *disk, /*is_repair=*/true);
     if (is_survivor_host(*disk) || disk->is_unverified(volume) ||
-        disk->capacity_bytes < needed_bytes + margin_bytes ||
+        context_.get_ledger(*disk).get_limit_bytes(/*is_rebuild=*/true) < needed_bytes ||
         (best != nullptr && free_bytes <= best_bytes)) {
       continue;
     }

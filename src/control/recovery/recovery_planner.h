@@ -20,6 +20,7 @@
 #include "control/membership/disk_status.h"
 #include "control/membership/intact_copies.h"
 #include "control/recovery/zone_use.h"
+#include "control/space/space_ledger.h"
 #include "control/state/cluster_state.h"
 #include "health/load_meter.h"
 #include "rpc/admin.pb.h"
@@ -79,7 +80,8 @@ class RecoveryContext {
   // The highest one of the leader, and of the disks and event loops with a copy of `volume`.
   virtual LoadLevel get_load_level(VolumeId volume) const = 0;
 
-  // See Placement::get_reservable_bytes. `volume` may be null.
+  // See SpaceAccounts. `volume` may be null.
+  virtual SpaceLedger get_ledger(const Disk& disk) const = 0;
   virtual uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const = 0;
   // The warm links of `disk`. The relation is symmetric.
   virtual const std::vector<DiskId>& get_partners(DiskId disk) const = 0;

@@ -136,6 +136,9 @@ class ScriptedRecoveryContext : public RecoveryContext {
   double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
   LoadLevel get_load_level(VolumeId /*volume*/) const override { return LoadLevel::kBusy; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
+  SpaceLedger get_ledger(const Disk& disk) const override {
+    return {state.settings, disk, statuses.at(disk.id)};
+  }
   uint64_t get_reservable_bytes(DiskId disk, const Volume* /*volume*/) const override {
     return full_disks.contains(disk) ? 0 : kTiB;
   }

@@ -7,7 +7,6 @@
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
 #include "rpc/lineage.h"
-#include "rpc/space_limits.h"
 
 namespace buddy {
 namespace {
@@ -98,19 +97,11 @@ class VolumePlanner {
            context_.get_reservable_bytes(disk, &volume_) >= volume_.get_reserved_bytes();
   }
 
-  // An absent disk cannot limit the growth of snapshots, so its reservations can exceed its
-  // capacity. The volumes that caused this leave the space to the others, unless the copy on `disk`
-  // lacks little, or data that has no second copy.
+  // Whether the replay to `disk` exceeds its limit. Data that has no second copy is exempt.
   bool has_outgrown_disk(DiskId disk) const {
-    const Disk& record = *context_.get_state().disks.find(disk);
-    if (record.reserved_bytes < record.capacity_bytes || volume_.get_lineage().held_bytes() == 0)
-      return false;
-    // Replays within these shares fit together.
-    const uint64_t free_bytes =
-        subtract_saturating(record.capacity_bytes / 100 * kMaxClaimedPercent,
-                            context_.get_disk_status(disk).used_bytes);
-    const uint64_t share_bytes = free_bytes / std::max<size_t>(record.volumes.size(), 1);
-    return sizes_.estimate_missing_bytes(volume_, disk) > share_bytes &&
+    const std::optional<uint64_t> limit_bytes =
+        context_.get_ledger(*context_.get_state().disks.find(disk)).get_replay_limit_bytes(volume_);
+    return limit_bytes && sizes_.estimate_missing_bytes(volume_, disk) > *limit_bytes &&
            get_single_copy_ranges(disk).empty();
   }
 

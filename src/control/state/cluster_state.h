@@ -97,6 +97,8 @@ struct Volume {
     return copy != nullptr && copy->coverage.is_complete();
   }
 
+  bool lacks_second_copy() const { return !is_complete(primary) || !is_complete(buddy); }
+
   bool has_only_complete_members() const {
     return copies.size() == 2 && lost_copies.empty() && is_complete(primary) && is_complete(buddy);
   }

@@ -1,7 +1,7 @@
 #include "simulator/schedule/schedule.h"
 
 #include "checkers/violation.h"
-#include "control/placement/placement.h"
+#include "control/space/space_ledger.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "simulator/schedule/cell_schedule.h"
 #include "simulator/schedule/fault_injector.h"
@@ -70,8 +70,8 @@ void add_missing_capacity(SimulatedCluster& cluster) {
   const ClusterState& state = cluster.get_state();
   uint64_t total_bytes = 0;
   for (const auto& [id, volume] : state.volumes) total_bytes += volume.get_reserved_bytes();
-  const uint64_t disk_bytes = compute_reservable_bytes(
-      state.settings, {.capacity_bytes = state.disks_by_index.front()->capacity_bytes}, {});
+  const uint64_t disk_bytes = SpaceLedger(state.settings, *state.disks_by_index.front(), {})
+                                  .get_limit_bytes(/*is_rebuild=*/false);
   if (total_bytes <= disk_bytes) return;
   for (uint64_t count = divide_rounding_up(total_bytes, disk_bytes); count > 0; --count) {
     ++cluster.get_observations().counters["convergence.added_server"];
