@@ -1,6 +1,6 @@
 # Heals at 70% use with mixed sizes stall busy volumes
 
-**Found by** the model that ran the [heal matrix](heal-deadline.md). It is not fixed.
+**Found by** the model that ran the [heal matrix](heal-deadline.md). The section at the end has what fixed most of it.
 
 **Symptom.** `buddy simulate-heal --mixed --rate=800 --use-percent=70 --outage=8` ran with 20 seeds on busy processors. Three had a p99 of 3 to
 19 s, and in eleven a small write took over 5 s. So did one of three seeds each on zone and on rack links. No run had a false suspicion.
@@ -31,4 +31,21 @@ The cells have the longest request of any size in seconds, from one run each. Al
 
 A client cannot tell whether it is above or below its share of a link. Shares that the servers assign, and failovers that consider load, were not tried.
 
-**Tests.** `HealSimulationTest.MixedSizes*` are expected failures, one for each cause.
+## Fixes
+
+[Large parts on a busy processor](processor-shares.md) and temporary buddies that are chosen by load removed the first cause.
+
+For the second, a volume learns its demand from the intervals in which it was idle for 5% of the time. Below twice that demand, it tolerates a
+queue of 40 ms. A tenant with a full queue is never idle, which tells the two apart. The longest small write after the heal, in
+seconds, from one run each:
+
+| | zone, seeds 2; 3; 4; 5 | rack, seeds 2; 3 | server, seeds 2; 3 |
+| --- | --- | --- | --- |
+| Without the demand | 6.3; 1.4; 0.13; 0.06 | 0.18; 1.7 | 0.20; 1.5 |
+| Up to the demand | 4.5; 0.10; 0.14; 0.06 | 0.16; 0.51 | 0.21; 1.1 |
+| **Up to twice the demand** | 1.6 (seed 2) | 0.11 (seed 3) | 0.11 (seed 3) |
+| The same with a queue of 100 ms | 0.18 | 0.20 | 0.22 |
+
+At the demand alone, a backlog never clears. Twice the demand raised the worst p99 of those three runs by 6 to 48%, and a queue of 100 ms by 48 to 150%.
+
+**Tests.** `HealSimulationTest.MixedSizes*`, one for each cause.

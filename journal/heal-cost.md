@@ -38,6 +38,7 @@ least twice the manifest. The checkpoints had taken about 70% of a core on each 
 | A `Leave` says that it is planned | Each rejoin and swap cost 2.2 to 3 requests, because the other member reported the end of the epoch until the commit. Now 1.0 |
 | A returning disk gets its missed views with the reply to its registration | 4,900 to 5,600 requests at the heal fell to 3,200 to 3,400. The rest are volumes that were never written, whose old copies have no record any more |
 | A refusal names the end of the wait for a second witness | About 3 requests per waiting volume instead of 18 (computed) |
+| A client does not complain during its first handshake | An attach over a slow handshake causes 0 requests instead of 3. The fleet's 115,000 refusals during its attaches were not reproduced, so this cause is a guess |
 | Returns follow the load | A saturated loop gets 5 of 1,200 queued rejoins per second instead of 44 |
 
 ## Options that were rejected

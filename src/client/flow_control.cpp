@@ -11,6 +11,11 @@ namespace {
 // Bulk requests may queue for 1.5 times the network's base delay, within these limits.
 constexpr Duration kMinBulkQueueDelay = 2500us;
 constexpr Duration kMaxBulkQueueDelay = 20ms;
+// Ordinary requests, bursts and re-copy keep such a queue by themselves. A volume below its demand
+// would starve if it yielded to that.
+constexpr Duration kQueueDelayBelowDemand = 40ms;
+// At its demand alone, a volume would never clear a backlog.
+constexpr double kDemandFactor = 2;
 // Above the network's lowest delay.
 constexpr Duration kOverloadQueueDelay = 100ms;
 // The servers' queues are fair, so they may be this much longer, which does not yet count as a
@@ -98,6 +103,9 @@ void FlowControl::add_attempt(RequestPart& part) {
   part.is_bulk = !is_ordinary(*part.request, now);
   if (!part.is_bulk) return ordinary_limiter_.consume(now, 1);
   if (part.offset_bytes <= part.request->offset_bytes) request_start_time_ = now;
+  if (bulk_bytes_in_flight_ == 0)
+    demand_.record_idle_time(part.request->submit_time - bulk_reply_time_);
+  demand_.record_attempt(part.charged_bytes, now);
   bulk_bytes_in_flight_ += part.charged_bytes;
   bulk_window_.add_attempt(part.charged_bytes, bulk_bytes_in_flight_, now);
   if (!bulk_window_.is_congested(now)) return;
@@ -169,6 +177,10 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
   sample.bytes_in_flight = bulk_bytes_in_flight_ + sample.size_bytes;
   sample.queue_delay = network_time - base;
   sample.max_timely_delay = std::clamp(base * 3 / 2, kMinBulkQueueDelay, kMaxBulkQueueDelay);
+  bulk_reply_time_ = now;
+  if (static_cast<double>(bulk_window_.get_size_bytes()) <
+      kDemandFactor * demand_.get_needed_bytes(mean_latency_))
+    sample.max_timely_delay = kQueueDelayBelowDemand;
   if (reply.advice.is_contended != 0) {
     sample.max_window_bytes = std::min(
         kMaxContendedBytes + kContendedBytesPerMicrosecond * (base / 1us), kMaxBytesInFlight);

@@ -8,6 +8,7 @@
 
 #include "client/base_delay.h"
 #include "client/congestion_window.h"
+#include "client/demand_estimator.h"
 #include "client/rate_limiter.h"
 #include "client/request.h"
 
@@ -70,6 +71,8 @@ class FlowControl {
   CongestionWindow bulk_window_{kBulkLimits, shared_.bulk_excess_bytes};
   RateLimiter ordinary_limiter_;
   BaseDelay base_delay_;
+  DemandEstimator demand_;
+  MonotonicTime bulk_reply_time_{};
   Duration min_network_time_ = Duration::max();
   Duration mean_latency_{};
   MonotonicTime next_send_time_{};

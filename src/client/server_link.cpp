@@ -137,6 +137,7 @@ void ServerLink::handle_ready() {
 
 void ServerLink::handle_frame(Frame& frame) {
   last_error_.clear();
+  has_answered_ = true;
   if (ClientPing ping; frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
     return monitor_.record_echo(MonotonicTime(Duration(ping.time)));
   }

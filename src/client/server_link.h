@@ -60,6 +60,8 @@ class ServerLink final : private ChannelMonitor::Owner {
   }
   MonotonicTime get_health_change_time() const { return monitor_.get_change_time(); }
   bool is_unreachable() const { return get_health() == Health::kUnreachable; }
+  // Its first connection has neither been answered nor failed.
+  bool is_opening() const { return !has_answered_ && last_error_.empty(); }
   // It is unreachable, and a second connection has confirmed that.
   bool is_path_cut() const { return is_path_cut_; }
   MonotonicTime get_last_receive_time() const override;
@@ -106,6 +108,7 @@ class ServerLink final : private ChannelMonitor::Owner {
   std::unique_ptr<Channel> probe_channel_;
   std::unique_ptr<Timer> probe_timer_;
   bool is_path_cut_ = false;
+  bool has_answered_ = false;
 
   ChannelMonitor monitor_;
   MonotonicTime last_use_time_;

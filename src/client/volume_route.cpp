@@ -81,7 +81,12 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age, bool 
       std::max({primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy,
                 is_slow ? Health::kDegraded : Health::kHealthy});
   const bool is_queue_shared = health == Health::kDegraded && primary_->is_queue_shared(*buddy_);
+  // Handshakes queue when many clients attach at once. The controller would await this time anyway.
+  const bool may_be_handshake = primary_->is_opening() &&
+                                now < primary_->get_health_change_time() + kReportWindow &&
+                                !is_bug_seeded("slow_handshake_is_a_complaint");
   const bool is_complaint = health > buddy_->get_health() && !is_queue_shared &&
+                            !may_be_handshake &&
                             (health != Health::kDegraded || is_slow ||
                              is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()));
   if (!is_complaint && request_age < kMaxDetectionTime) return;

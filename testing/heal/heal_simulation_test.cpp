@@ -1,5 +1,7 @@
 #include "heal/heal_simulation.h"
 
+#include <span>
+
 #include <gtest/gtest.h>
 
 #include "health/stall_bound.h"
@@ -22,19 +24,25 @@ class HealSimulationTest : public testing::Test {
     HealScenario reference_scenario = scenario;
     reference_scenario.fault = reference_fault;
     reference_scenario.timeout = std::min<Duration>(scenario.timeout, 50s);
-    const HealReport reference = run_simulation(reference_scenario);
+    return compute_p99_over_goal(run_simulation(reference_scenario));
+  }
+
+  // The same for the windows of `report` from `first_second` on.
+  double compute_p99_over_goal(const HealReport& reference, size_t first_second = 0) const {
     double ratio = 0;
     for (size_t group = 0; group < report.window_p99s.size(); ++group) {
       const Duration usual_p99 = std::ranges::max(reference.window_p99s[group]);
       const Duration goal = std::max<Duration>(usual_p99 * 6 / 5, usual_p99 + 1ms);
-      ratio = std::max(ratio,
-                       to_seconds(std::ranges::max(report.window_p99s[group])) / to_seconds(goal));
+      ratio = std::max(
+          ratio,
+          to_seconds(std::ranges::max(std::span(report.window_p99s[group]).subspan(first_second))) /
+              to_seconds(goal));
     }
     return ratio;
   }
 
-  void expect_timely_heal() const {
-    EXPECT_LE(report.heal_time.value_or(1h), 10min);
+  void expect_timely_heal(Duration max_heal_time) const {
+    EXPECT_LE(report.heal_time.value_or(1h), max_heal_time);
     EXPECT_TRUE(report.primary_return_time.has_value());
     EXPECT_EQ(report.false_suspicion_count, 0U);
   }
@@ -51,12 +59,17 @@ TEST_F(HealSimulationTest, MeetsEveryGoalWithTheJitterOfRealMachines) {
   scenario.bottleneck = BottleneckKind::kProcessor;
   scenario.has_jitter = true;
   EXPECT_LE(measure_p99_over_goal(Fault::kNone), 1);
-  expect_timely_heal();
+  expect_timely_heal(45s);
 }
 
 TEST_F(HealSimulationTest, MeetsEveryGoalOnASlowZoneLinkOnlyWithFeedback) {
   EXPECT_LE(measure_p99_over_goal(Fault::kContinuedOutage), 1);
-  expect_timely_heal();
+  expect_timely_heal(10min);
+  ASSERT_TRUE(report.primary_return_time);
+  HealScenario fault_free = scenario;
+  fault_free.fault = Fault::kNone;
+  fault_free.timeout = 50s;
+  EXPECT_LE(compute_p99_over_goal(run_simulation(fault_free), report.window_p99s[0].size() - 1), 1);
   scenario.settings.set_is_latency_feedback_enabled(false);
   scenario.timeout = 20s;
   EXPECT_GE(measure_p99_over_goal(Fault::kContinuedOutage), 3);
@@ -72,8 +85,7 @@ TEST_F(HealSimulationTest, MixedSizesKeepTheStallBoundOnABusyZoneLink) {
                            .outage = 8s,
                            .timeout = 25s,
                            .seed = 2});
-  check_known_failure(report.max_latency < kStallBound,
-                      "a busy volume's bulk window yields to the queue of other traffic");
+  EXPECT_LT(report.max_latency, kStallBound);
 }
 
 TEST_F(HealSimulationTest, MixedSizesKeepTheP99BelowASecondOnBusyProcessors) {
@@ -84,8 +96,7 @@ TEST_F(HealSimulationTest, MixedSizesKeepTheP99BelowASecondOnBusyProcessors) {
                            .outage = 8s,
                            .timeout = 10s,
                            .seed = 10});
-  check_known_failure(std::max(report.window_p99s[0][0], report.window_p99s[1][0]) < 1s,
-                      "the failovers saturate some servers' processors");
+  EXPECT_LT(std::max(report.window_p99s[0][0], report.window_p99s[1][0]), 1s);
 }
 
 }  // namespace

@@ -88,6 +88,15 @@ TEST_F(DenseServerTest, OneVolumeReportsASilentLinkForAll) {
   EXPECT_EQ(get_status().volumes().unavailable(), 0U);
 }
 
+TEST_F(DenseServerTest, AttachOverASlowHandshakeAsksForNoPartner) {
+  start_cluster({.client_count = 2});
+  const uint64_t initial_count = get_status().control().partner_request_count();
+  get_network().get_link(old_primary->get_host(), get_client(1).get_host()).conditions = {150ms,
+                                                                                          150ms};
+  ASSERT_TRUE(cluster->attach_volume(volume, /*client_index=*/1));
+  EXPECT_EQ(get_status().control().partner_request_count(), initial_count);
+}
+
 TEST_F(DenseServerTest, HealOnSaturatedProcessorsNeedsFewRequestsAndKeepsTheStallBound) {
   start_volumes(/*server_count=*/6, /*volume_count=*/240);
   const proto::ControlStatus initial = get_status().control();
