@@ -154,20 +154,23 @@ A clone reads its parent until it has a copy, so a parent in another cell would 
 | The command copies the data | An orchestrator's key may not read blocks |
 | **The target cell imports the snapshot as a reader** | Chosen |
 
-An *imported template* is an ordinary volume without a user's name, keyed by the snapshot's random identifier. Its primary reads the source through
-`SnapshotClient` and writes ordinary log entries, as a rollback does. It skips unwritten ranges, writes in order, and after a failover continues from the last offset that it has logged. At the end it looks the snapshot
-up again, requires the same identifier, and takes a snapshot. Clones of that are today's clones.
+An *import* is an ordinary volume that only its primary writes, as a rollback does. `docs/cell-protocol.md` has the steps.
 
-**Invariant:** a finished import has the content of the snapshot with its identifier, and no cell records anything about another cell's volume that a guest needs.
+**Invariant:** a verified import has the content of the snapshot with its identifier, and no cell records anything about another cell's volume that a guest needs.
 
 Snapshots never change, and an identifier is never reused, also by a restore. The source holds no pin: if the snapshot is deleted, a read or the last
-lookup fails, and the import is deleted.
+lookup fails, and the import is deleted. These choices kept it short:
 
-- `volume clone` resolves the snapshot in its cell, and places the clone among that cell and those with a finished import. From a snapshot's 16th clone, the command also orders an import
-  in the cell that placement would have preferred, and does not wait for it. It waits only with `--cell`, or if no such cell has space. The count is in the leader's memory.
-- A cell asks the source's cell every 10 minutes, and deletes an import without clones once the snapshot is gone. A wrong answer costs only another import. Until then, the deleted data still exists there.
-- A cell runs one import at a time. Its leader leases the rate at the priority of a clone's copy, from the members' server and rack budgets and the cell's share, so the zone's sum still holds.
-  The source's server and rack belong to another leader, and see a snapshot's reader within that volume's limits, as with a clone's reads today.
+| choice | rejected | why |
+| --- | --- | --- |
+| The progress is the store's highest written block | An offset in the control log | After a false vouch or a forced confirmation, the offset could be ahead of the data, and clones would read zeros |
+| The import is created with its pending snapshot, which the primary takes last | A report of completion, and then a snapshot | A failover between the two would need the same proof again |
+| The leader makes the last lookup | The primary | The same lookup then finds deleted sources, and checks what the command has claimed |
+| The command asks the drawn cell for its import | The root lists the finished imports | One call is the probe, the order and the answer |
+| The rate is the primary's flow to itself, with a longer path | The flow to the buddy | That one belongs to the fills, and lacks the links into the primary |
+| It is a visible volume with a reserved name | A hidden one | Its space, its health and its clones' parent need no special case |
+
+The clone count of 16 is a guess: an import costs as much as one clone in each cell. An import has no latency feedback, and is bounded by a window of 2 MiB instead.
 
 A snapshot of several volumes needs no agreement between cells either. The command holds the writes at every primary, takes the snapshots, and releases the holds. It
 succeeds only if no hold had expired, and otherwise deletes them. That belongs to the design of such snapshots, which must not put the hold in a controller.

@@ -6,7 +6,6 @@ import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from gateways import Gateway
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
 from test_cells_faults import remove_second_cell
 
@@ -16,7 +15,6 @@ def cluster(create_cluster):
     return create_cluster("--cells", 2, "--servers", 6)
 
 
-@known_bug("a failed creation moves the only record of the clients into its cell")
 def test_failed_creation_and_a_restore_keep_the_guest_fenced(cluster, scratch_directory):
     cluster.create_volume("disk", "1M", "--cell", 0)
     with Gateway(cluster) as gateway, start_qemu(gateway) as guest:
@@ -34,11 +32,9 @@ def test_failed_creation_and_a_restore_keep_the_guest_fenced(cluster, scratch_di
         cluster.create_volume("disk", "1M", "--cell", 1)
         gateway.start()
         is_written = guest.write(0xaa)
-    with check_known_bug():
-        assert not is_written
+    assert not is_written
 
 
-@known_bug("two different records of a name's clients become a lock", is_intermittent=True)
 def test_quick_recreations_in_other_cells_do_not_lock_the_name(create_cluster, exit_stack):
     cluster = create_cluster("--cells", 3, "--servers", 9)
     gateway = exit_stack.enter_context(Gateway(cluster))
@@ -47,13 +43,10 @@ def test_quick_recreations_in_other_cells_do_not_lock_the_name(create_cluster, e
         assert exit_stack.enter_context(start_qemu(gateway)).write(0x11)
         cluster.run("volume", "delete", "disk", "--force")
     cluster.create_volume("disk", "1M", "--cell", 0)
-    with check_known_bug():
-        assert try_write(gateway.get_uri("disk"), 0x22)
+    assert try_write(gateway.get_uri("disk"), 0x22)
 
 
-@known_bug("the command takes the remaining cell for a cluster without cells")
 def test_backup_needs_no_option_after_the_removal_of_the_second_cell(cluster, scratch_directory):
     remove_second_cell(cluster)
     result = cluster.run("control", "backup", scratch_directory / "backup", check=False)
-    with check_known_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

@@ -8,7 +8,6 @@ import nbd
 from control_plane import (confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
 from harness import MIB, SECTOR, connect_uri, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 
@@ -189,7 +188,6 @@ def test_withdrawn_confirmation_reports_no_lost_writes(create_cluster):
     wait_until(lambda: not has_finding(cluster, "volumes_diverged"), "the report has ended", 3)
 
 
-@known_bug("the commands answer from the backup alone")
 def test_commands_do_not_deny_a_later_volume_of_absent_servers(create_cluster):
     cluster = create_cluster("--servers", 3)
     backup = back_up_control_plane(cluster)
@@ -199,5 +197,4 @@ def test_commands_do_not_deny_a_later_volume_of_absent_servers(create_cluster):
     restore_control_plane(cluster, backup)
     wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
     errors = [cluster.run_failing("volume", command, "later") for command in ("show", "delete")]
-    with check_known_bug():
-        assert not any("does not exist" in error for error in errors)
+    assert not any("does not exist" in error for error in errors)

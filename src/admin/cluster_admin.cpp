@@ -1,5 +1,6 @@
 #include "admin/cluster_admin.h"
 
+#include "admin/clone_creation.h"
 #include "admin/reply_merge.h"
 #include "admin/status_merge.h"
 #include "admin/stop_selection.h"
@@ -120,6 +121,13 @@ void find_cell(CellCalls& cells, const Request& query, const CallTimeouts& timeo
 void ClusterAdmin::call(Request request, const AdminCallOptions& options, AdminCallback callback) {
   const CallTimeouts& timeouts = options.timeouts;
   const Scope scope = get_scope(request);
+  if (cells_.has_several_cells() && has_one_parent(request)) {
+    return locate_volume(get_subject_volume(request), timeouts,
+                         [=, this](const Result<CellId>& cell) {
+                           if (!cell) return callback(tl::unexpected(cell.error()));
+                           create_clones(cells_, request, *cell, options.cell, timeouts, callback);
+                         });
+  }
   if (options.cell || !cells_.has_several_cells() || scope == Scope::kRoot) {
     const bool needs_root = scope == Scope::kRoot || scope == Scope::kGateway;
     return cells_.call_cell(needs_root ? kRootCell : options.cell.value_or(kRootCell),
@@ -147,6 +155,8 @@ void ClusterAdmin::call(Request request, const AdminCallOptions& options, AdminC
         return check_stop(request.check_stop(), timeouts, std::move(callback));
       return call_all(request, timeouts, std::move(callback));
     default:
+      // The others have been removed.
+      if (cells_.list_cells().size() == 1) return call_found_cell(kRootCell);
       return cells_.fail_call(
           {ErrorCode::kInvalidArgument,
            fmt::format("the cluster has {} cells, and this concerns one of them: pass --cell",

@@ -216,4 +216,26 @@ std::string make_locked_table() {
   return make_inherited_table(std::move(table));
 }
 
+std::string merge_inherited_tables(const std::string& first, const std::string& second) {
+  if (first.empty() || second.empty() || first == second) return std::max(first, second);
+  Table merged;
+  for (const std::optional<Table>& table : {decode_table(first), decode_table(second)}) {
+    if (!table) return make_locked_table();
+    merged.set_version(std::max(merged.version(), table->version()));
+    merged.set_is_locked(merged.is_locked() || table->is_locked());
+    for (const Entry& entry : table->attachments()) {
+      const auto has_same_process = [&](const Entry& other) {
+        return is_same_process(other.process(), entry.process());
+      };
+      if (std::ranges::any_of(merged.attachments(), has_same_process)) continue;
+      // The two tables may have equal names and generations.
+      Entry& added = *merged.add_attachments() = entry;
+      added.set_generation(merged.attachments_size());
+      added.set_name(fmt::format("former:{}", added.generation()));
+    }
+  }
+  merged.set_version(merged.version() + merged.attachments_size());
+  return validate_table(merged) ? encode_table(merged) : make_locked_table();
+}
+
 }  // namespace buddy

@@ -90,5 +90,7 @@ proto::AttachmentTable begin_rollback(proto::AttachmentTable table);
 std::string make_inherited_table(proto::AttachmentTable table);
 // The same, if the deleted volume's table is unknown.
 std::string make_locked_table();
+// Refuses every client that either inherited table refuses. One of them may be empty.
+std::string merge_inherited_tables(const std::string& first, const std::string& second);
 
 }  // namespace buddy

@@ -236,6 +236,19 @@ TEST_F(BareNameTest, NextVolumeOfTheNameRefusesTheClientsOfADeletedOne) {
   }
 }
 
+TEST_F(BareNameTest, MergedTableRefusesTheClientsOfBothDeletedVolumes) {
+  start_writer(1);
+  const std::string first = make_inherited_table(std::exchange(table, {}));
+  start_writer(2);
+  const std::string merged = merge_inherited_tables(first, make_inherited_table(table));
+  table = decode_table(merge_inherited_tables(merged, first)).value();
+  EXPECT_EQ(table.attachments_size(), 2);
+  EXPECT_FALSE(open_process(1));
+  EXPECT_FALSE(open_process(2));
+  EXPECT_EQ(write(open_process(3)), kAllowed);
+  EXPECT_TRUE(decode_table(merge_inherited_tables(first, make_locked_table()))->is_locked());
+}
+
 TEST_F(BareNameTest, FencedProcessIsNotNewInAnotherPidNamespace) {
   ASSERT_TRUE(detach(start_writer(1)->attachment().name()));
   proto::AttachmentPeer peer = make_peer(2);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/admin_json.h"
+#include "admin/clone_creation.h"
 #include "admin/reply_merge.h"
 #include "admin/snapshot_requests.h"
 #include "admin/socket_requests.h"
@@ -68,6 +69,8 @@ class RollbackCommand : public SnapshotCommand {
   bool is_forced_ = false;
 };
 
+constexpr Duration kImportPollInterval = 500ms;
+
 class CloneCommand : public SnapshotCommand {
   void declare_options(OptionList& options) override {
     SnapshotCommand::declare_options(options);
@@ -75,6 +78,9 @@ class CloneCommand : public SnapshotCommand {
     options.add_parsed("--size", size_bytes_, "Size, if larger than the snapshot's", "SIZE",
                        parse_volume_size, format_size);
     options.add("--zone", zone_, "Preferred zone of the primary");
+    declare_cell_option(options,
+                        "The cell, which may first have to import the snapshot [default: the "
+                        "snapshot's, or by free space once it has many clones]");
   }
 
   Result<> execute() override {
@@ -83,7 +89,13 @@ class CloneCommand : public SnapshotCommand {
     proto::VolumeSpecification& volume = *request->mutable_create_volumes()->mutable_volumes(0);
     volume.set_size_bytes(size_bytes_.value_or(0));
     volume.set_preferred_zone(zone_);
-    RETURN_IF_ERROR(call(*request));
+    Result<proto::AdminReply> reply = call(*request);
+    while (!reply && reply.error().message.starts_with(kUnfinishedImportPrefix)) {
+      report_progress(reply.error().message);
+      get_client().pause(kImportPollInterval);
+      reply = call(*request);
+    }
+    RETURN_IF_ERROR(reply);
     if (!is_json()) {
       fmt::print("Created {} from {}.\n", name_, path_);
       return {};

@@ -256,6 +256,10 @@ class ListCommand : public AdminCommand {
       auto reply = get_client().call_available_cells(request);
       RETURN_IF_ERROR(reply);
       if (completeness_) completeness_ = check_complete_list(*reply);
+      if (reply->volume_page().may_lack_volumes() && !std::exchange(has_warned_, true))
+        fmt::print(
+            stderr,
+            "warning: a restore is unconfirmed, so absent servers may have further volumes\n");
       for (const auto& volume : reply->volume_page().volumes()) {
         // The leader's filter ignores case.
         if (volume.name().find(name_part_) != std::string::npos) add_volume(volume);
@@ -289,6 +293,7 @@ class ListCommand : public AdminCommand {
   std::string name_part_;
   std::string gateway_;
   Result<> completeness_;
+  bool has_warned_ = false;
   nlohmann::ordered_json entries_ = nlohmann::ordered_json::array();
   std::vector<TableRow> rows_ = {
       {"NAME", "SIZE", "STATE", "PRIMARY", "BUDDY", "RETAINED", "REASON"}};

@@ -245,7 +245,7 @@ Result<std::unique_ptr<Controller>> start_controller(Runtime& runtime, Controlle
                                                      std::unique_ptr<DurableLog> log) {
   RETURN_IF_ERROR(merge_settings(make_default_settings(), options.initial_settings));
   if (options.cell_count > kMaxCellCount || to_integer(options.cell) >= kMaxCellCount ||
-      (options.cell != kRootCell && options.root_addresses.empty())) {
+      (options.cell != kRootCell && !options.cells.contains(kRootCell))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cell {} of {} needs the controllers of cell 0, and at most {} cells exist",
                       options.cell, options.cell_count, kMaxCellCount);

@@ -8,6 +8,7 @@
 #include "common/units.h"
 #include "control/log/log_member.h"
 #include "rpc/admin.pb.h"
+#include "rpc/cell_addresses.h"
 #include "rpc/credentials.h"
 
 namespace buddy {
@@ -24,8 +25,8 @@ struct ControllerOptions {
   CellId cell = kRootCell;
   // The root admits the cells below this number, and awaits all of them after its restore.
   uint32_t cell_count = 1;
-  // The controllers of the root cell. Empty in that cell.
-  std::vector<std::string> root_addresses;
+  // The controllers of the other cells. Every cell needs the root's, and an import its source's.
+  CellAddresses cells;
   // Whether `buddy status` expects to hear from etcd members and gateways.
   bool are_processes_known = false;
   // For servers, clients and administrators.

@@ -44,7 +44,8 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       query_sources_{context_,  registrar_, confirmer_,    traffic_,    volume_statistics_,
                      gateways_, planner_,   log_verifier_, cells_.get()},
       queries_(sources, &query_sources_),
-      admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_),
+      admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_,
+             imports_.get()),
       settings_timer_(runtime.create_timer([this] {
         for (const Disk* disk : context_.state.disks_by_index) send_settings(*disk);
       })),

@@ -4,6 +4,7 @@
 
 #include "control/admin/admin_service.h"
 #include "control/cells/cell_services.h"
+#include "control/cells/import_service.h"
 #include "control/membership/copy_verifier.h"
 #include "control/membership/damage_recorder.h"
 #include "control/recovery/copy_operations.h"
@@ -67,6 +68,8 @@ class Leader {
   ChangeWriter change_writer_;
   FleetStatistics traffic_;
   RecoveryPlanner& planner_;
+  const std::unique_ptr<ImportService> imports_ =
+      cells_ ? std::make_unique<ImportService>(context_, sessions_, creator_, planner_) : nullptr;
   QueryService::LeaderSources query_sources_;
   QueryService queries_;
   AdminService admin_;

@@ -298,7 +298,7 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
     options.cell = read_own_cell(table, cluster);
     config.cells = cluster.cells;
     options.cell_count = to_integer(cluster.cells.rbegin()->first) + 1;
-    if (options.cell != kRootCell) options.root_addresses = cluster.cells.at(kRootCell);
+    options.cells = cluster.cells;
     const auto& addresses = cluster.cells.at(options.cell);
     options.credential = cluster.credential;
     options.controller_addresses = addresses;

@@ -17,6 +17,7 @@ class SnapshotClient;
 class BlockRepairer;
 class DiskScheduler;
 class DamageTracker;
+class ImportLease;
 
 // A client request together with the way back to its sender.
 struct PendingRequest {
@@ -38,6 +39,8 @@ class ReplicaHost : public ControlSender {
   virtual ServerAdvice get_advice(VolumeId volume, MonotonicTime now) const = 0;
   // For the parents of clones.
   virtual SnapshotClient& get_snapshot_client() = 0;
+  // Null unless the primary of `epoch` may copy into the import `volume` now.
+  virtual ImportLease* find_import_lease(VolumeId volume, Epoch epoch) = 0;
   virtual BlockRepairer& get_repairer() = 0;
   virtual DamageTracker& get_damage_tracker() = 0;
   // Empty if this server has no replica of `volume`.

@@ -11,6 +11,8 @@
 namespace buddy {
 
 inline constexpr int kMaxSnapshotsPerVolume = 64;
+// The only snapshot of a volume with Lineage.import.
+inline constexpr std::string_view kImportSnapshotName = "content";
 // The VolumeDescription.reason of a volume whose lineage cannot change until it is confirmed.
 inline constexpr const char* kUnconfirmedReason = "restored, but not confirmed by its servers";
 

@@ -61,6 +61,8 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kUpdateSettings:
       return request.update_settings().ByteSizeLong() == 0 ? Right::kInspect : Right::kAdminister;
     case Request::kCreateVolumes:
+    case Request::kDescribeTemplate:
+    case Request::kImportSnapshot:
     case Request::kResizeVolume:
     case Request::kDeleteVolume:
     case Request::kSetVolumeLimits:

@@ -18,6 +18,7 @@
 #include "server/fill_receiver.h"
 #include "server/fill_sender.h"
 #include "server/gateway_reporter.h"
+#include "server/import_pacer.h"
 #include "server/link_table.h"
 #include "server/revocation_tracker.h"
 #include "server/spare_space_monitor.h"
@@ -55,6 +56,9 @@ class DiskService final : private ReplicaHost {
     return advice;
   }
   SnapshotClient& get_snapshot_client() override { return *snapshot_client_; }
+  ImportLease* find_import_lease(VolumeId volume, Epoch epoch) override {
+    return import_pacer_.may_import(volume, epoch) ? &import_pacer_ : nullptr;
+  }
   BlockRepairer& get_repairer() override { return repairer_; }
   DamageTracker& get_damage_tracker() override { return damage_; }
   VolumeView get_view(VolumeId volume) const override;
@@ -119,6 +123,7 @@ class DiskService final : private ReplicaHost {
                                         .credential = options_.credential,
                                         .io_timeout = kServerHoldTimeout,
                                         .ignores_rate_limits = true});
+  ImportPacer import_pacer_{runtime_, options_, store_.get_disk_id()};
   ReplicaTable replicas_;
   SpareSpaceMonitor spare_space_{
       store_, replicas_, [this] { links_.set_space_shortage(spare_space_.get_shortage()); }};

@@ -27,6 +27,8 @@ Result<> VolumeSetChecker::check_changes() {
   std::erase_if(volume_names_, is_deleted);
   for (const auto& [id, volume] : state.volumes) {
     record_size(volume);
+    // The leader creates and deletes these by itself.
+    if (volume.get_lineage().has_import()) continue;
     // A restore may rename a volume, and undoes a deletion that no server has executed.
     if (was_wiped &&
         (volume.is_unconfirmed || volume_names_.contains(id) || deleted_volumes_.erase(id) > 0)) {

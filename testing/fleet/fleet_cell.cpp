@@ -77,7 +77,7 @@ void FleetCell::start_controller_process(uint32_t index) {
                             .listen_address = addresses_[index],
                             .position_path = "position",
                             .initial_settings = scenario_.settings};
-  if (id_ != kRootCell) options.root_addresses = list_addresses(scenario_, kRootCell);
+  if (id_ != kRootCell) options.cells[kRootCell] = list_addresses(scenario_, kRootCell);
   auto process = start_controller(runtime, std::move(options),
                                   runtime.wrap_log(log_.create_client(runtime.get_host())));
   CHECK(process.has_value());

@@ -4,6 +4,7 @@
 #include "control/admin/key_service.h"
 #include "control/admin/request_ticket.h"
 #include "control/cells/cell_services.h"
+#include "control/cells/import_service.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -37,13 +38,14 @@ bool needs_verified_log(const Request& request) {
 
 AdminService::AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
                            LineageService& lineages, QueryService& queries,
-                           LogVerifier& log_verifier)
+                           LogVerifier& log_verifier, ImportService* imports)
     : context_(context),
       changes_(changes),
       creator_(creator),
       lineages_(lineages),
       queries_(queries),
       log_verifier_(log_verifier),
+      imports_(imports),
       backups_(context.log, context.connections),
       timer_(context.runtime.create_timer([this] { execute_waiting_calls(); })) {}
 
@@ -111,6 +113,8 @@ Result<> AdminService::execute_call(const Call& call) {
   if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
   if (is_for_root_cell(request)) RETURN_IF_ERROR(check_root_cell(context_.state));
   if (needs_ticket(request)) return execute_change(call);
+  if (request.has_describe_template() || request.has_import_snapshot())
+    return execute_import_call(call);
   if (request.has_restore_backup()) {
     if (!is_request_applied(context_.state, request.request_id())) {
       return make_error(
@@ -135,6 +139,31 @@ Result<> AdminService::execute_call(const Call& call) {
     context_.connections.send_message(call.connection, FrameType::kAdminReply,
                                       queries_.execute(request));
   }
+  return {};
+}
+
+Result<> AdminService::execute_import_call(const Call& call) {
+  if (imports_ == nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the leader of cell {} has a file with one cell", context_.state.get_cell());
+  }
+  proto::AdminReply reply;
+  reply.set_request_id(call.request.request_id());
+  if (call.request.has_describe_template()) {
+    const Result<proto::Template> description =
+        imports_->describe_template(call.request.describe_template());
+    RETURN_IF_ERROR(description);
+    *reply.mutable_clone_template() = *description;
+  } else {
+    const Result<proto::ImportStatus> status =
+        imports_->import_snapshot(call.request.import_snapshot());
+    RETURN_IF_ERROR(status);
+    *reply.mutable_import_status() = *status;
+  }
+  // The append proves that no successor has deleted the snapshot.
+  context_.queue.call_when_applied([this, connection = call.connection, reply] {
+    context_.connections.send_message(connection, FrameType::kAdminReply, reply);
+  });
   return {};
 }
 

@@ -18,10 +18,14 @@
 
 namespace buddy {
 
+class ImportService;
+
 class AdminService {
  public:
+  // `imports` is null in a cluster of one cell.
   AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
-               LineageService& lineages, QueryService& queries, LogVerifier& log_verifier);
+               LineageService& lineages, QueryService& queries, LogVerifier& log_verifier,
+               ImportService* imports);
 
   void handle_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
@@ -38,6 +42,7 @@ class AdminService {
   bool must_wait(const proto::AdminRequest& request);
   // Unless it fails, it has sent the reply or arranged for it.
   Result<> execute_call(const Call& call);
+  Result<> execute_import_call(const Call& call);
   Result<> execute_change(const Call& call);
   void send_ticket(const Call& call);
   void send_result(const Call& call, const Result<>& result);
@@ -52,6 +57,7 @@ class AdminService {
   LineageService& lineages_;
   QueryService& queries_;
   LogVerifier& log_verifier_;
+  ImportService* const imports_;
   BackupSender backups_;
   std::list<Call> waiting_calls_;
   size_t waiting_bytes_ = 0;

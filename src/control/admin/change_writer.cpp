@@ -27,6 +27,18 @@ proto::LogEntry make_entry(const Request& request) {
   return entry;
 }
 
+Result<> check_not_import(const ClusterState& state, const std::string& name) {
+  const auto entry = state.volume_ids.find(name);
+  if (entry == state.volume_ids.end()) return {};
+  const proto::Lineage& lineage = state.volumes.find(entry->second)->get_lineage();
+  if (!lineage.has_import()) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "volume '{}' is a copy of {} for the clones in this cell, and cannot be "
+      "changed; it is deleted after that snapshot, or after a day without a new clone",
+      name, quote_text(lineage.import().path()));
+}
+
 }  // namespace
 
 Result<> ChangeWriter::queue_change(const Request& request) {
@@ -34,8 +46,10 @@ Result<> ChangeWriter::queue_change(const Request& request) {
     return creator_.create_volumes(make_request_record(request), request.create_volumes());
   }
   if (request.has_confirm_volume()) return confirm_volume(request);
-  if (const std::string* name = get_changed_volume_name(request))
+  if (const std::string* name = get_changed_volume_name(request)) {
     RETURN_IF_ERROR(check_name_confirmed(context_.state, *name));
+    RETURN_IF_ERROR(check_not_import(context_.state, *name));
+  }
   if (request.has_resize_volume()) return resize_volume(request);
   if (request.has_set_volume_limits()) return set_volume_limits(request);
   if (request.has_delete_volume()) return delete_volume(request);

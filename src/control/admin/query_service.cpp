@@ -10,6 +10,7 @@
 #include "control/cells/cell_services.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/membership/cluster_version.h"
+#include "control/restore/restore_guards.h"
 #include "control/space/space_warnings.h"
 #include "rpc/validation.h"
 
@@ -108,6 +109,7 @@ void send_admin_result(ConnectionTable& connections, ConnectionId connection, ui
 Result<const Volume*> find_volume(const ClusterState& state, const std::string& name) {
   const auto entry = state.volume_ids.find(name);
   if (entry != state.volume_ids.end()) return state.volumes.find(entry->second);
+  RETURN_IF_ERROR(check_name_confirmed(state, name));
   return make_error(ErrorCode::kNotFound, "volume {} does not exist{}", quote_text(name),
                     suggest_key(state.volume_ids, name));
 }
@@ -296,6 +298,7 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
   const auto is_on_server = [&](const Copy& copy) {
     return state_.disks.find(copy.disk)->server == server;
   };
+  page.set_may_lack_volumes(state_.is_restore_unconfirmed);
   const auto limit = static_cast<int>(get_page_size(request.limit()));
   size_t scanned_count = 0;
   for (auto entry = state_.volume_ids.upper_bound(request.after_name());

@@ -28,11 +28,17 @@ void FormerClientsFollower::fill_report(proto::CellReport& report) {
     set_former_clients(*report.add_former_clients(), entry->first, entry->second);
   }
   for (const std::string& name : report.released_names()) {
+    inherited_names_.erase(name);
     if (const auto entry = tables.find(name); entry != tables.end())
       set_former_clients(*report.add_former_clients(), name, entry->second);
   }
-  for (std::string& name : std::exchange(inherited_names_, {}))
-    report.add_inherited_names(std::move(name));
+  std::erase_if(inherited_names_, [&](const std::string& name) {
+    const auto entry = context_.state.volume_ids.find(name);
+    const bool has_started = entry != context_.state.volume_ids.end() &&
+                             context_.state.volumes.find(entry->second)->has_started();
+    if (has_started) report.add_inherited_names(name);
+    return has_started;
+  });
 }
 
 bool FormerClientsFollower::handle_answer(const proto::CellReport&,
@@ -53,10 +59,8 @@ bool FormerClientsFollower::handle_answer(const proto::CellReport&,
     std::string& table =
         changes.try_emplace(name, own != state.former_clients.end() ? own->second : "")
             .first->second;
-    // A lock refuses every client that either table would.
-    table = table.empty() || table == former.inherited_table() ? former.inherited_table()
-                                                               : make_locked_table();
-    inherited_names_.push_back(name);
+    table = merge_inherited_tables(table, former.inherited_table());
+    inherited_names_.insert(name);
   }
   for (const auto& [name, table] : changes) {
     proto::LogEntry entry;

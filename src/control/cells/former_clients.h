@@ -5,11 +5,14 @@
 //
 // 1. The root has a copy of each cell's entries, no later than the release of their names.
 // 2. A grant comes with the other cells' entries, which the cell logs before it uses the name.
-// 3. That cell reports this, and the root tells the others to erase theirs.
+// 3. Once the volume has started, its servers have them too, so that no restore loses them. The
+// cell
+//    reports that, and the root tells the others to erase theirs.
 //
 // A fault can lose step 3. The name's volume after the next then inherits the entry again.
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,7 +31,7 @@ class FormerClientsFollower final : public ReportSource {
 
  private:
   LeaderContext& context_;
-  std::vector<std::string> inherited_names_;
+  std::set<std::string> inherited_names_;
 };
 
 // It precedes NameDirectory, whose entries may be in a later record.

@@ -21,7 +21,7 @@ RootLink::RootLink(LeaderContext& context, const ControllerOptions& options,
       timer_(context.runtime.create_timer([this] { send_report(); })),
       connection_(connect_controllers(
           context.runtime,
-          options.cell == kRootCell ? options.controller_addresses : options.root_addresses,
+          options.cell == kRootCell ? options.controller_addresses : options.cells.at(kRootCell),
           options.credential,
           {.on_session_started = [this] { start_session(); },
            .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {}

@@ -55,7 +55,10 @@ Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
   if (snapshot == nullptr) {
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(path));
   }
-  if (!is_published(*snapshot)) {
+  const proto::Lineage& lineage = volume.get_lineage();
+  if (!is_published(*snapshot) ||
+      (lineage.has_import() &&
+       (!lineage.import().is_verified() || snapshot->name() != kImportSnapshotName))) {
     return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}' has not been taken yet", path);
   }
   proto::SnapshotReference reference;

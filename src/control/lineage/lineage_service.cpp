@@ -488,7 +488,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   std::vector<uint64_t> request_ids;
   for (Snapshot& snapshot : *lineage.mutable_snapshots()) {
     if (!is_pending(snapshot)) continue;
-    if (!has_connected_waiter(snapshot.request_id())) {
+    if (!lineage.has_import() && !has_connected_waiter(snapshot.request_id())) {
       if (context_.runtime.get_time() >= reconnect_deadline_) cancel_snapshot(volume, snapshot);
       return;  // The primary repeats its report.
     }

@@ -82,12 +82,11 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
       RETURN_IF_ERROR(claims_->check_granted(record.id(), volume.specification.name()));
   }
   RETURN_IF_ERROR(place_volumes(*volumes));
-  last_volume_id_ = std::max(last_volume_id_, context_.state.last_volume_id);
   for (const PlannedVolume& volume : *volumes) {
-    last_volume_id_ = VolumeId{to_integer(last_volume_id_) + 1};
+    const VolumeId id = allocate_volume_id();
     proto::LogEntry entry;
     proto::VolumeEntry& volume_entry = *entry.mutable_put_volume();
-    volume_entry.set_id(to_integer(last_volume_id_));
+    volume_entry.set_id(to_integer(id));
     *volume_entry.mutable_specification() = volume.specification;
     volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
@@ -104,11 +103,41 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
       *entry.mutable_request() = record;
     record_volume(std::move(entry), volume.pair);
     // The snapshot's deletion must see the clone.
-    if (volume.parent)
-      context_.copy_pending_change(last_volume_id_, VolumeId{volume.parent->volume()});
+    if (volume.parent) context_.copy_pending_change(id, VolumeId{volume.parent->volume()});
     reserved_names_.insert(volume.specification.name());
   }
   return {};
+}
+
+Result<> VolumeCreator::create_import(proto::Lineage lineage) {
+  if (context_.state.is_restore_unconfirmed || is_awaiting_disks()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "cell {} awaits its servers, or the confirmation of a restore",
+                      context_.state.get_cell());
+  }
+  const VolumeId id = allocate_volume_id();
+  std::vector<PlannedVolume> volumes(1);
+  proto::VolumeSpecification& specification = volumes.front().specification;
+  specification.set_name(make_import_name(id));
+  specification.set_size_bytes(lineage.import().reference().size_bytes());
+  RETURN_IF_ERROR(validate_volume(specification));
+  // Only a volume from before the cluster had cells can have such a name.
+  if (context_.state.volume_ids.contains(specification.name()))
+    return make_error(ErrorCode::kUnavailable, "volume '{}' already exists", specification.name());
+  RETURN_IF_ERROR(place_volumes(volumes));
+  set_revision(lineage, context_.allocate_epoch());
+  proto::LogEntry entry;
+  entry.mutable_put_volume()->set_id(to_integer(id));
+  *entry.mutable_put_volume()->mutable_specification() = specification;
+  *entry.mutable_put_volume()->mutable_lineage() = std::move(lineage);
+  entry.DiscardUnknownFields();
+  record_volume(std::move(entry), volumes.front().pair);
+  return {};
+}
+
+VolumeId VolumeCreator::allocate_volume_id() {
+  last_volume_id_ = std::max(last_volume_id_, context_.state.last_volume_id);
+  return last_volume_id_ = VolumeId{to_integer(last_volume_id_) + 1};
 }
 
 void VolumeCreator::call_when_started(const proto::CreateVolumes& request, Callback callback) {
@@ -165,9 +194,9 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
       return make_error(ErrorCode::kNotFound, "zone {} has no server", quote_text(zone));
     }
     if (claims_ != nullptr && parse_substitute_name(name)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the name '{}' is reserved for restores in a cluster of several cells",
-                        name);
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the name '{}' is reserved for restores and imports in a cluster of several cells", name);
     }
     const auto entry = state.volume_ids.find(name);
     const bool exists = entry != state.volume_ids.end();

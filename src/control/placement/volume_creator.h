@@ -35,6 +35,8 @@ class VolumeCreator {
   // same request created are kept.
   Result<> create_volumes(const proto::RecordedRequest& record,
                           const proto::CreateVolumes& request);
+  // Queues a volume for lineage.import. Its name needs no claim.
+  Result<> create_import(proto::Lineage lineage);
   // `callback` runs when those of the volumes that exist have started, or after a timeout.
   void call_when_started(const proto::CreateVolumes& request, Callback callback);
   // `volume` is null if it has been deleted.
@@ -63,6 +65,7 @@ class VolumeCreator {
   Result<std::vector<PlannedVolume>> check_request(uint64_t request_id,
                                                    const proto::CreateVolumes& request) const;
   Result<> place_volumes(std::vector<PlannedVolume>& volumes);
+  VolumeId allocate_volume_id();
   void record_volume(proto::LogEntry entry, const Placement::Pair& pair);
   void finish_creations();
   void find_unstarted_volumes();

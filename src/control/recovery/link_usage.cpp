@@ -1,5 +1,6 @@
 #include "control/recovery/link_usage.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace buddy {
@@ -11,8 +12,26 @@ constexpr Duration kRateWindow = 5s;
 }  // namespace
 
 LinkPath LinkUsage::get_path(FlowId flow) {
+  // The flow of an import, as an earlier leader has recorded it.
+  if (flow.source == flow.target) return get_import_path(flow.source, flow.source);
   const NetworkLocation source = get_location(flow.source);
   return BudgetLinks::get_path(source, get_location(flow.target));
+}
+
+LinkPath LinkUsage::get_import_path(DiskId primary, DiskId buddy) {
+  get_location(state_.disks_by_index.back()->id);  // Adds the links of every zone.
+  const NetworkLocation location = get_location(primary);
+  LinkPath path = BudgetLinks::get_path(location, get_location(buddy));
+  for (const uint32_t link : {location.server_link, location.rack_link, location.zone_link})
+    path.push_back(BudgetLinks::get_reverse_link(link));
+  for (const NetworkLocation& source : locations_) {
+    if (std::ranges::count(path, source.zone_link) == 0) path.push_back(source.zone_link);
+  }
+  // As in every path, the zone links come last.
+  std::ranges::sort(path, {},
+                    [this](uint32_t link) { return std::pair(links_.get_scope(link), link); });
+  path.erase(std::unique(path.begin(), path.end()), path.end());
+  return path;
 }
 
 NetworkLocation LinkUsage::get_location(DiskId disk) {

@@ -15,6 +15,8 @@ class LinkUsage {
   const BudgetLinks& get_links() const { return links_; }
   NetworkLocation get_location(DiskId disk);
   LinkPath get_path(FlowId flow);
+  // From a server of another cell, in any zone, through `primary` to `buddy`.
+  LinkPath get_import_path(DiskId primary, DiskId buddy);
 
   void record_bytes(FlowId flow, uint64_t bytes);
   // Ends the measurement window if that is due.

@@ -4,12 +4,13 @@
 #include <span>
 #include <vector>
 
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 
 namespace buddy {
 
-// Indexes of the links that a flow crosses: out of and into a server, a rack and a zone.
-using LinkPath = boost::container::static_vector<uint32_t, 6>;
+// Indexes of the links that a flow crosses: out of and into a server, a rack and a zone. Only an
+// import has more.
+using LinkPath = boost::container::small_vector<uint32_t, 6>;
 
 struct WeightedFlow {
   LinkPath path;      // Not empty.

@@ -18,6 +18,8 @@ constexpr size_t kSweptTasksPerTick = 20;
 // The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kFillStallTimeout = 15s;
+// A clone's fill has its remaining bytes as its weight.
+constexpr double kImportWeight = kGiB;
 
 // A first-in, first-out queue without duplicates.
 template <typename Value>
@@ -102,6 +104,14 @@ class Planner final : public RecoveryPlanner {
     allocator_.renew_repair_demand(id, usage_.get_path(id), get_time());
     request_tick();
   }
+
+  void set_import_demand(DiskId primary, DiskId buddy) override {
+    allocator_.set_demand({primary, primary}, {usage_.get_import_path(primary, buddy),
+                                               to_integer(FillPriority::kClone), kImportWeight});
+    request_tick();
+  }
+
+  void clear_import_demand(DiskId primary) override { allocator_.clear_demand({primary, primary}); }
 
   void on_copy_report(DiskId disk, const proto::CopyReport& report) override {
     const Volume* volume = state_.volumes.find(VolumeId{report.volume()});

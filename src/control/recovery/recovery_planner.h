@@ -150,6 +150,9 @@ class RecoveryPlanner {
   virtual void on_fill_progress(VolumeId volume, Epoch number, uint64_t sent_bytes) = 0;
   // See ServerMessage.repair_targets. Both disks are in the state.
   virtual void on_repair_demand(DiskId source, DiskId target) = 0;
+  // For the primary of an import, as its flow to itself.
+  virtual void set_import_demand(DiskId primary, DiskId buddy) = 0;
+  virtual void clear_import_demand(DiskId primary) = 0;
   // For copies that have a record.
   virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
 

@@ -19,6 +19,11 @@ constexpr Duration kDeferredLookupInterval = 100ms;
 constexpr Duration kDenialDelay = 500ms;
 constexpr size_t kMaxDeferredNamesPerSession = 65'536;
 
+// No client may open one.
+bool is_import(const ClusterState& state, VolumeId volume) {
+  return state.volumes.find(volume)->get_lineage().has_import();
+}
+
 std::string get_volume_name(const std::string& name) {
   const std::optional<SnapshotPath> path = split_snapshot_path(name);
   return path ? path->volume : name;
@@ -185,7 +190,7 @@ void RouteService::answer_lookup(Session& session, const std::string& name) {
     return;
   }
   const auto entry = context_.state.volume_ids.find(name);
-  if (entry == context_.state.volume_ids.end()) {
+  if (entry == context_.state.volume_ids.end() || is_import(context_.state, entry->second)) {
     get_outbox(session).add_unknown_names(name);
     return;
   }
@@ -305,6 +310,7 @@ void RouteService::add_requested_page(Session& session) {
   proto::NamePage& page = *get_outbox(session).mutable_name_page();
   for (auto entry = volume_ids.upper_bound(*after_name);
        entry != volume_ids.end() && page.names_size() < kNamePageSize; ++entry) {
+    if (is_import(context_.state, entry->second)) continue;
     if (session.confining_gateway.empty() ||
         gateways_.is_attached(*context_.state.volumes.find(entry->second),
                               session.confining_gateway) == true) {

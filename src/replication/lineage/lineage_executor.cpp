@@ -8,6 +8,7 @@ namespace buddy {
 void LineageExecutor::poll() {
   reader_.update_parent();
   if (rollback_) rollback_->retry_queries();
+  if (import_) import_->poll();
   is_reported_ = false;
   advance();
 }
@@ -20,15 +21,28 @@ bool LineageExecutor::is_settled() const {
 
 void LineageExecutor::advance_requests() {
   if (!view_.is_primary_complete) return;
-  // A clone copies its parent only once its log has passed kParentVersion. This changes nothing
-  // else.
-  if (view_.get_lineage().has_parent() && log_.get_copy().get_last_sequence() < kParentVersion &&
+  // A clone copies its parent, and an import writes, only once its log has passed kParentVersion.
+  // This changes nothing else.
+  if ((view_.get_lineage().has_parent() || view_.get_lineage().has_import()) &&
+      log_.get_copy().get_last_sequence() < kParentVersion &&
       log_.can_append(EntryKind::kAttach, 0)) {
     attachments_.append_table(attachments_.get_table());
   }
-  if (reservation_.get_rollback_snapshot() == 0) take_pending_snapshot();
+  if (reservation_.get_rollback_snapshot() == 0 && advance_import()) take_pending_snapshot();
   advance_reservation();
   if (!is_reported_) send_report();
+}
+
+bool LineageExecutor::advance_import() {
+  const proto::Lineage& lineage = view_.get_lineage();
+  if (!lineage.has_import() || std::ranges::none_of(lineage.snapshots(), is_pending)) return true;
+  if (log_.get_copy().get_last_sequence() < kParentVersion) return false;
+  if (!import_) {
+    import_ = std::make_unique<SnapshotImport>(host_, log_, reader_, lineage.import().reference(),
+                                               [this] { advance(); });
+  }
+  import_->advance();
+  return import_->is_finished();
 }
 
 void LineageExecutor::take_pending_snapshot() {

@@ -13,6 +13,7 @@
 
 #include "replication/lineage/reservation.h"
 #include "replication/lineage/rollback.h"
+#include "replication/lineage/snapshot_import.h"
 
 namespace buddy {
 
@@ -39,6 +40,8 @@ class LineageExecutor {
 
  private:
   void advance_requests();
+  // False while the volume is an import whose snapshot must wait for its content.
+  bool advance_import();
   void take_pending_snapshot();
   // Whether the view has a rollback for the reservation in force.
   bool is_rollback_requested() const;
@@ -61,6 +64,7 @@ class LineageExecutor {
   uint64_t snapshot_request_id_ = 0;
   // It is kept when it has finished, which happens inside its own callback.
   std::optional<Rollback> rollback_;
+  std::unique_ptr<SnapshotImport> import_;
   // The reservation and the mode that rollback_ works for.
   std::pair<uint64_t, Rollback::Mode> rollback_key_;
   // The request whose rollback_ has read every block and awaits its space, or 0.

@@ -12,6 +12,7 @@ class MockHost : public ReplicaHost {
  public:
   MOCK_METHOD(uint64_t, get_incarnation, (), (const, override));
   MOCK_METHOD(SnapshotClient&, get_snapshot_client, (), (override));
+  MOCK_METHOD(ImportLease*, find_import_lease, (VolumeId, Epoch), (override));
   MOCK_METHOD(Runtime&, get_runtime, (), (override));
   MOCK_METHOD(Store&, get_store, (), (override));
   MOCK_METHOD(DiskScheduler&, get_disk_scheduler, (), (override));

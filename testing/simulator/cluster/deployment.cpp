@@ -22,6 +22,14 @@ std::vector<std::string> list_controller_addresses(CellId cell) {
   return addresses;
 }
 
+// Empty for one cell.
+CellAddresses list_cells(uint32_t cell_count) {
+  CellAddresses cells;
+  for (uint32_t number = 0; cell_count > 1 && number < cell_count; ++number)
+    cells[CellId{number}] = list_controller_addresses(CellId{number});
+  return cells;
+}
+
 std::vector<std::string> list_root_addresses(CellId cell) {
   return cell == kRootCell ? std::vector<std::string>() : list_controller_addresses(kRootCell);
 }
@@ -77,7 +85,7 @@ Deployment::Deployment(ClusterOptions options)
                           .controller_addresses = controller_addresses_,
                           .cell = options_.cell,
                           .cell_count = options_.cell_count,
-                          .root_addresses = list_root_addresses(options_.cell),
+                          .cells = list_cells(options_.cell_count),
                           .listen_address = controller_addresses_[index],
                           .credential = kClusterCredential,
                           .position_path = "position",
@@ -92,8 +100,7 @@ Deployment::Deployment(ClusterOptions options)
   client_options_ = {.controller_addresses = list_controller_addresses(kRootCell),
                      .credential = derive_client_credential(kClusterCredential),
                      .io_timeout = options_.io_timeout};
-  for (uint32_t number = 0; options_.cell_count > 1 && number < options_.cell_count; ++number)
-    client_options_.cells[CellId{number}] = list_controller_addresses(CellId{number});
+  client_options_.cells = list_cells(options_.cell_count);
   for (uint32_t index = 0; index < options_.client_count; ++index) {
     clients_
         .emplace_back(world_, add_cell_prefix(fmt::format("client-{}", index)), client_options_,

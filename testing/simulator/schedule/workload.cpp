@@ -32,7 +32,8 @@ Workload::Workload(SimulatedCluster& cluster)
       submit_event_(cluster.get_world(), nullptr, [this] { submit_periodically(); }) {}
 
 bool Workload::owns_volume(const Volume& volume) {
-  return !LineageWorkload::owns_volume(volume) && !NameWorkload::owns_volume(volume);
+  return !LineageWorkload::owns_volume(volume) && !NameWorkload::owns_volume(volume) &&
+         !volume.get_lineage().has_import();
 }
 
 Result<> Workload::prefill_volume(VolumeId volume) {
