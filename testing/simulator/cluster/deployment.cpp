@@ -17,6 +17,7 @@ std::string make_cell_prefix(CellId cell) {
 
 std::vector<std::string> list_controller_addresses(CellId cell) {
   std::vector<std::string> addresses;
+  addresses.reserve(Deployment::kControllerCount);
   for (uint32_t index = 0; index < Deployment::kControllerCount; ++index)
     addresses.push_back(fmt::format("{}controller-{}:7000", make_cell_prefix(cell), index));
   return addresses;
