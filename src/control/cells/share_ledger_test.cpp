@@ -58,6 +58,7 @@ class ShareLedgerTest : public testing::Test {
 
   std::vector<uint32_t> list_shares() const {
     std::vector<uint32_t> shares;
+    shares.reserve(cells_.size());
     for (const Cell& cell : cells_) shares.push_back(cell.use.share);
     return shares;
   }
