@@ -18,7 +18,7 @@ from buddy_drill.samplers import record_samples
 from .plan import CUT_ZONE, HOST_DIRECTORY, Deployment, Plan
 from .probes import read_host_counters, record_pauses
 
-CLUSTER_PORTS = "{ 7000-7999, 17000-18999 }"
+CLUSTER_PORTS = "7000-8999"
 PARTITION_TABLE = "table inet buddy_reference_run"
 
 

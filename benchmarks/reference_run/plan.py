@@ -11,6 +11,8 @@ from buddy_drill.commands import Document, DrillError, run_program
 ZONES = ("z0", "z1", "z2")
 # The control hosts move both leaders here before the event.
 CUT_ZONE = ZONES[0]
+# The default may lie among a host's ephemeral ports.
+FIRST_CELL_PORT = 8000
 GATEWAY_SOCKET_NAME = "nbd.sock"
 # In a host's output. The report can omit the host's own records, but never the cluster's.
 HOST_DIRECTORY = "host"
@@ -110,6 +112,8 @@ def format_topology(
     for zone in ZONES:
         controller, *servers = hosts.list_zone(zone)
         lines.append(f'[[controller]]\nhost = {json.dumps(controller)}\nzone = "{zone}"')
+        if cell_count > 1:
+            lines.append(f"cell_port = {FIRST_CELL_PORT}")
         lines += [
             f'[[server]]\nhost = {json.dumps(host)}\nzone = "{zone}"\n'
             f'rack = "{hosts.get_rack(host)}"\ncount = {servers_per_host}'
