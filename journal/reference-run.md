@@ -35,3 +35,11 @@ Each row is one run. The latencies show only that the report separates the cause
   said that etcd's leader was not cut off. etcd's leader now moves until 3 s before. A later election still escapes, and is reported.
 - The disk estimate allowed 64 MiB per store, and was 15% short. An empty store allocates 78 MiB.
 - `buddy volume attach` is a process per volume. With 1,000 volumes on these four cores, the gateway's host joined 16 s late.
+
+## Questions for separate machines
+
+One machine cannot answer these, because its hosts share their processors, their disk and their pauses.
+
+1. Does the heal of 0.4.0 raise the write p99 less than that of 0.3.0, and by how much over a run without a fault? About 200 servers, three alternating runs each.
+2. Do cells that lose all their leaders resume 99% of the volumes within 0.75 s on hosts that pause, and does etcd stay quiet there? The same runs.
+3. What would break a ten-minute outage of the full fleet in eight cells? One short run of 2,010 servers.
