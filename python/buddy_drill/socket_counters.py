@@ -15,6 +15,8 @@ from .commands import AdminClient, DrillError, run_program
 from .topology import ETHERNET_HEADER_BYTES, Process, get_server_link, get_shared_links
 
 SOCKET_PATTERN = re.compile(r"^\S+ +\d+ +\d+ +(\S+) +(\S+) .*?pid=(\d+).*$", re.MULTILINE)
+# A server with a host name listens on all addresses, so its IPv4 connections are on IPv6 sockets.
+MAPPED_ADDRESS_PATTERN = re.compile(r"\[::ffff:([\d.]+)\]")
 # Ethernet, IPv4, and TCP with timestamps.
 SEGMENT_HEADER_BYTES = ETHERNET_HEADER_BYTES + 52
 # The counters of payload bytes and of segments. Those of "out" include retransmissions.
@@ -58,7 +60,8 @@ class SocketCounters:
 
     def read_totals(self) -> Counter[str]:
         """Returns the cumulative bytes of each link."""
-        listing = run_program(["ss", "-4", "-H", "--oneline", "--tcp", "--info", "-n", "-p"])
+        listing = run_program(["ss", "-H", "--oneline", "--tcp", "--info", "-n", "-p"])
+        listing = MAPPED_ADDRESS_PATTERN.sub(r"\1", listing)
         previous_bytes, self._socket_bytes = self._socket_bytes, {}
         for match in SOCKET_PATTERN.finditer(listing):
             local, peer = match[1], match[2]
