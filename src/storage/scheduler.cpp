@@ -141,6 +141,8 @@ void Scheduler::update_burst_allowance() {
   engine_.geometry.record_load(log_blocks - std::exchange(burst_log_blocks_, log_blocks),
                                std::exchange(read_blocks_, 0),
                                now - std::exchange(burst_time_, now), live_blocks_);
+  // Each allocation waits for the file's running writes, so a burst needs few and large ones.
+  if (engine_.geometry.has_burst_allowance()) engine_.pool.raise_demand(0);
 }
 
 void Scheduler::update_after_checkpoint() {

@@ -155,19 +155,19 @@ void SegmentPool::raise_demand(uint64_t block_count) {
     demand_blocks_ = std::min(2 * get_unreserved_target_count(), kMaxDemandSegments) *
                      geometry_.get_segment_blocks();
   }
-  demand_blocks_ = std::max(demand_blocks_, block_count);
+  awaited_blocks_ = std::max(awaited_blocks_, block_count);
   start_maintenance();
 }
 
 void SegmentPool::clear_demand() {
-  demand_blocks_ = 0;
+  demand_blocks_ = awaited_blocks_ = 0;
   start_maintenance();
 }
 
 Task<bool> SegmentPool::wait_until_ready(uint64_t block_count) {
   while (!has_ready_blocks(block_count)) {
     if (!may_allocate()) co_return false;
-    demand_blocks_ = std::max(demand_blocks_, block_count);
+    awaited_blocks_ = std::max(awaited_blocks_, block_count);
     start_maintenance();
     co_await maintenance_step_finished_.wait();
   }
@@ -192,7 +192,8 @@ uint64_t SegmentPool::get_footprint_blocks() const {
 }
 
 uint64_t SegmentPool::get_unreserved_target_count() const {
-  return divide_rounding_up(std::max(pool_blocks_, demand_blocks_), geometry_.get_segment_blocks());
+  return divide_rounding_up(std::max({pool_blocks_, demand_blocks_, awaited_blocks_}),
+                            geometry_.get_segment_blocks());
 }
 
 uint64_t SegmentPool::get_target_count() const {
@@ -249,7 +250,7 @@ Task<> SegmentPool::run_maintenance() {
     if (may_extend_tail_reserve()) allocated_tail_blocks_ = tail_reserve_blocks_;
     // Refilling in steps of a quarter of the target saves system calls.
     const uint64_t tolerated_count =
-        has_ready_blocks(demand_blocks_) ? get_unreserved_target_count() / 4 : 0;
+        has_ready_blocks(awaited_blocks_) ? get_unreserved_target_count() / 4 : 0;
     if (may_allocate() && get_missing_count() > (is_file_system_full_ ? 0 : tolerated_count)) {
       co_await allocate_run();
     } else if (needs_zeroing()) {

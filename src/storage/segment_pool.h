@@ -137,7 +137,10 @@ class SegmentPool {
   uint64_t allocated_tail_blocks_ = 0;
   uint64_t full_footprint_blocks_ = 0;  // As of the latest failed allocation.
   uint64_t footprint_limit_blocks_ = 0;
+  // Both are beyond the reserves: the target for a high write rate, and what a caller has waited
+  // for.
   uint64_t demand_blocks_ = 0;
+  uint64_t awaited_blocks_ = 0;
   bool is_zeroing_enabled_ = false;
   bool is_file_system_full_ = false;
   bool can_grow_file_ = true;
