@@ -370,10 +370,15 @@ bool Scheduler::try_admit_blocks(uint64_t block_count) {
 
 SpaceUsage Scheduler::get_space_usage() const {
   const uint64_t block_count = std::max(refused_blocks_, kMaxEntryBlocks);
+  // The blocks that the log has replaced count as garbage only after its checkpoint.
+  const bool may_find_garbage =
+      is_checkpoint_running_ &&
+      engine_.log.get_length_blocks() >= 2 * engine_.pool.get_cleaning_reserve_blocks();
   const bool lacks_file_space =
       !engine_.pool.has_intent_blocks() || engine_.device.is_write_waiting_for_space() ||
       (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count) &&
-       !has_ready_blocks_after_checkpoint(block_count) && !engine_.cleaner.is_refilling_reserve());
+       !has_ready_blocks_after_checkpoint(block_count) && !engine_.cleaner.is_refilling_reserve() &&
+       !may_find_garbage);
   const bool lacks_store_space =
       is_at_capacity() || (!is_checkpoint_running_ && !has_free_blocks(block_count));
   return {engine_.geometry.get_usable_blocks() * kBlockBytes, engine_.copies.get_used_bytes(),

@@ -331,6 +331,8 @@ TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreWithoutReserves) {
 INSTANTIATE_TEST_SUITE_P(Seeds, FullFileSystemTest, testing::Range(0, 12));
 // The guest uses up the ready segments before the next pass has started.
 INSTANTIATE_TEST_SUITE_P(DuePass, FullFileSystemTest, testing::Values(59, 179, 264));
+// The guest uses them up while all garbage is still in the log.
+INSTANTIATE_TEST_SUITE_P(GarbageInLog, FullFileSystemTest, testing::Values(1075));
 
 // Like a full copy-on-write file system: the log has unwritten space, but no overwrite succeeds.
 class MissingIntentRecordTest : public StoreTestBase,
