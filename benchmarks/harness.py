@@ -228,7 +228,8 @@ class Cluster:
         requests = result["writes" if result["writes"]["per_second"] else "reads"]
         return {"iops": result["writes"]["per_second"] + result["reads"]["per_second"],
                 "mib_s": result["bytes_per_second"] / MIB,
-                "p50_ms": requests["p50_ms"], "p99_ms": requests["p99_ms"]}
+                "p50_ms": requests["p50_ms"], "p99_ms": requests["p99_ms"],
+                "max_ms": requests["max_ms"]}
 
     def wait_until_healthy(self) -> None:
         def is_healthy() -> bool:

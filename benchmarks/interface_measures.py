@@ -3,6 +3,8 @@
 import argparse
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +17,7 @@ PACED_RATE = 600
 SETTLE_SECONDS = 3
 # The sizes of `buddy bench --profile mixed`, with their percentages.
 MIXED_SIZES = "4k/48:8k/15:16k/12:32k/9:64k/8:128k/4:256k/3:512k/1"
+INTERFACES = ("nbd", "vhost-user", "library")
 LATENCY = ("p50_ms", "p99_ms")
 
 
@@ -55,6 +58,25 @@ def get_time_limit(seconds: float) -> tuple[str, ...]:
     return "--time_based", f"--runtime={int(seconds * 1000)}ms"
 
 
+@contextmanager
+def attach_volumes(cluster: Cluster, interface: str, names: list[str]) -> Iterator[list[object]]:
+    """Yields the options with which `buddy bench` uses the volumes through `interface`."""
+    options: list[object] = [word for name in names for word in ("--volume", name)]
+    if interface == "library":
+        yield options
+        return
+    endpoints = cluster.directory / "endpoints"
+    with endpoints.open("w") as file:
+        for name in names:
+            attachment = cluster.query("volume", "attach", name, "--name", "guest",
+                                       "--transport", interface)
+            print(attachment.get("export") or f"{name}={attachment['socket']}", file=file)
+    address = f"unix:{cluster.directory}/nbd.sock" if interface == "nbd" else interface
+    yield [*options, "--force", "--gateway", address, "--endpoints", endpoints]
+    for name in names:
+        cluster.run("volume", "detach", name, "guest")
+
+
 def run_nbd_job(uri: str, job: Job, seconds: float) -> Figures:
     pattern = ("" if job.is_sequential() else "rand") + {0: "read", 100: "write"}.get(
         job.write_percent, "rw")
@@ -72,7 +94,7 @@ def run_nbd_job(uri: str, job: Job, seconds: float) -> Figures:
 def run_bench_job(cluster: Cluster, job: Job, seconds: float, *options: object) -> Figures:
     pattern = "sequential" if job.is_sequential() else "realistic" if job.is_skewed else "random"
     return cluster.run_bench(
-        seconds, "--volume", "main", "--prefilled", "--pattern", pattern, *options,
+        seconds, "--prefilled", "--pattern", pattern, *options,
         "--write-fraction", job.write_percent / 100, "--unaligned-fraction", 0,
         *(("--block-size", job.block_size.upper()) if job.block_size else ("--profile", "mixed")),
         *(("--rate", job.rate) if job.rate else ("--queue-depth", job.depth)))
@@ -117,7 +139,7 @@ class InterfaceBenchmark:
             cluster.create_volume("main", self.size_bytes)
             cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
             for job in self.jobs:
-                figures = run_bench_job(cluster, job, self.get_seconds(job))
+                figures = run_bench_job(cluster, job, self.get_seconds(job), "--volume", "main")
                 print_figures(f"native_{job.name}", figures, *job.keys)
             print_figures("native_unaligned_qd1", cluster.run_bench(
                 self.options.seconds, "--volume", "main", "--prefilled",
@@ -127,21 +149,16 @@ class InterfaceBenchmark:
         with start_cluster(self.options.buddy, self.options.directory, "--servers", 3) as cluster:
             cluster.create_volume("main", self.size_bytes)
             cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
-            attachment = cluster.query("volume", "attach", "main", "--name", "guest",
-                                       "--transport", transport)
-            endpoints = cluster.directory / "endpoints"
-            endpoints.write_text(attachment.get("export") or f"main={attachment['socket']}")
-            address = f"unix:{cluster.directory}/nbd.sock" if transport == "nbd" else transport
-            for job in self.jobs:
-                if job is PACED:
-                    time.sleep(SETTLE_SECONDS)
-                seconds = self.get_seconds(job)
-                meter = CostMeter(cluster)
-                # A final verification would count as the job's cost.
-                figures = run_bench_job(cluster, job, seconds, "--force", "--verify", "none",
-                                        "--gateway", address, "--endpoints", endpoints)
-                costs = meter.get_costs(figures["iops"] * seconds)
-                print_figures(f"guest_{job.name}", figures | costs, *job.keys, *costs)
+            with attach_volumes(cluster, transport, ["main"]) as volumes:
+                for job in self.jobs:
+                    if job is PACED:
+                        time.sleep(SETTLE_SECONDS)
+                    seconds = self.get_seconds(job)
+                    meter = CostMeter(cluster)
+                    # A final verification would count as the job's cost.
+                    figures = run_bench_job(cluster, job, seconds, *volumes, "--verify", "none")
+                    costs = meter.get_costs(figures["iops"] * seconds)
+                    print_figures(f"guest_{job.name}", figures | costs, *job.keys, *costs)
             cluster.run_bench(0, "--volume", "main", "--prefilled", "--force", "--verify", "all")
 
     def measure_vhost_user(self) -> None:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from connection_measures import ConnectionBenchmark
+from feature_measures import FeatureBenchmark
 from harness import (DEFAULT_EXECUTABLE, EXECUTABLE_HELP, GIB, MIB, BenchmarkError, Cluster,
                      Figures, build_fio_command, print_figures, run_command, run_disk_fio, run_fio,
                      run_in_background, start_cluster, time_command, wait_until)
@@ -252,7 +253,8 @@ class Benchmark:
 
 MEASURES: dict[str, tuple[type, Callable[[Any], None]]] = {
     name.removeprefix("measure_"): (owner, function)
-    for owner in (InterfaceBenchmark, Benchmark, StoreBenchmark, ConnectionBenchmark)
+    for owner in (InterfaceBenchmark, FeatureBenchmark, Benchmark, StoreBenchmark,
+                  ConnectionBenchmark)
     for name, function in vars(owner).items() if name.startswith("measure_")}
 
 
