@@ -87,12 +87,20 @@ So chains have a depth of up to 64. Beyond it, the gain is within the noise, and
 | No record for a batch that completes no write | Written, but pointless: the client's parts have 256 KiB, so nearly every batch completes one |
 | The record before its batch in the submission | Write p50 0.47 against 0.49 ms: noise |
 | A third, empty request, so that the kernel submits both writes at once | No gain for writes, and 10% slower reads |
-| Larger allocations during a burst (`2da210d8`) | 99 to 132 instead of 423 calls of `fallocate` per GiB. One seed of `OverwritesAtFullSpeedWaitForTheCleaner` then failed. The cause was not isolated, and the gain in speed not measured |
 | Aligned receive buffers for 4 KiB | Not built. The copy for alignment is about 3% of a server's samples, and keeps a batch physically contiguous |
 | Another `malloc` | Not tried. The controller's prefaulted heap relies on that of glibc |
 | Less work in the read barrier | It has no samples with one writer |
 
-Filling a small store remains slower than in 0.1.0. Per GiB, it takes 4,600 durable writes instead of 2,100, 58 checkpoints instead of 21, and twice the allocations.
+Filling a small store remains slower than in 0.1.0. Per GiB, it takes 4,600 durable writes instead of 2,100, and 58 checkpoints instead of 21.
+
+## Allocations
+
+Each `fallocate` waits for the file's running writes. Filling a small store took 423 per GiB, because a raised demand was refilled one segment at a time. A burst now
+raises the target, and only what a caller waits for is refilled at once. That takes 99 to 132.
+
+The change was first reverted, because one seed of `OverwritesAtFullSpeedWaitForTheCleaner` failed. A wrong guess: that the pool now noticed a full file system too late.
+A trace showed that the guest had used up the ready segments while all garbage was still in the log, so the store saw no reason to clean, and reported `ENOSPC`. That took 1 of 1,200 seeds.
+A store now awaits the running checkpoint of a long log first.
 
 ## Other patterns
 
