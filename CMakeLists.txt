@@ -55,7 +55,7 @@ endif()
 
 include(cmake/components.cmake)
 foreach(component common attachment runtime health rpc storage replication server control etcd client frontend config
-                  admin bench daemon libbuddy command_line cli)
+                  admin api bench daemon libbuddy command_line cli)
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(testing)

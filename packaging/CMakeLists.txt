@@ -19,10 +19,11 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4.21), etcd-server (<< 3.6), passwd")
-# The first line is for `buddy drill`, and the second for examples/incremental_backup.py.
+# The lines are for `buddy drill`, examples/incremental_backup.py and the example in docs/api.md.
 string(JOIN ", " CPACK_DEBIAN_PACKAGE_RECOMMENDS
        python3 python3-numpy python3-matplotlib nftables iproute2 util-linux
-       python3-libnbd qemu-utils)
+       python3-libnbd qemu-utils
+       curl jq)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)

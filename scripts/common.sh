@@ -18,6 +18,8 @@ test_packages=(
   qemu-system-x86 qemu-utils socat xfsprogs xz-utils
 )
 test_packages+=(chromium-driver dnsmasq-base python3-selenium)
+# The clients of the HTTPS API.
+test_packages+=(curl jq libio-socket-ssl-perl libopenapi-client-perl python3-jsonschema)
 model_packages=(gcc spin)
 fuzz_packages=(clang-22 libclang-rt-22-dev)
 

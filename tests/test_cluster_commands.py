@@ -32,7 +32,7 @@ def test_default_cluster_has_three_zones_and_holds_a_large_volume(create_cluster
     cluster = create_cluster()
     processes = cluster.get_processes().values()
     assert Counter(process["role"] for process in processes) == {
-        "server": 9, "controller": 3, "etcd": 3, "gateway": 1}
+        "server": 9, "controller": 3, "etcd": 3, "gateway": 1, "api": 1}
     server_zones = Counter(server["zone"] for server in cluster.get_processes("server").values())
     assert list(server_zones.values()) == [3, 3, 3]
     for process in processes:

@@ -50,10 +50,10 @@ def test_init_gives_each_host_only_its_keys_and_keeps_them(scratch_directory):
 
     assert get_entries("compute-a1") == {"cluster.toml", "gateway"}
     assert get_entries("store-a1") == {"cluster.toml", "server"}
-    assert get_entries("control-a") == {"cluster.toml", "tls", "controller", "etcd"}
+    assert get_entries("control-a") == {"cluster.toml", "tls", "controller", "etcd", "api"}
     key_paths = [path for path in output.glob("hosts/*/*/*.key") if path.parent.name != "tls"]
     assert len(key_paths) == len([path for path in output.glob("hosts/*/*/*.toml")
-                                  if path.parent.name != "etcd"])
+                                  if path.parent.name not in ("etcd", "api")])
     for path in key_paths:
         assert f"name {path.stem}\n" in path.read_text() and "self-attach no" in path.read_text()
         assert ("\ncluster-key " in path.read_text()) == (path.parent.name == "controller")

@@ -27,7 +27,7 @@ def test_every_daemon_serves_valid_metrics_that_the_alerts_use(create_cluster):
     cluster.create_volume("disk")
     cluster.write_volume("disk", SECTOR)
     groups = json.loads((cluster.directory / "prometheus_targets.json").read_text())
-    assert len(groups) == 10
+    assert len(groups) == 11
     pages = [fetch_text(group["targets"][0], "/metrics") for group in groups]
     assert all("etcd_server_has_leader 1" in page for page in pages[:3])
     pages = pages[3:]

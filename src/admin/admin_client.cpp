@@ -1,6 +1,8 @@
 #include "admin/admin_client.h"
 
+#include <future>
 #include <list>
+#include <thread>
 
 #include <fmt/ranges.h>
 
@@ -10,6 +12,7 @@
 #include "common/quantities.h"
 #include "config/client_config.h"
 #include "rpc/client_messages.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -21,6 +24,11 @@ constexpr Duration kEpochChangeTimeout = 30s;
 constexpr Duration kDetachPollInterval = 20ms;
 // A primary may not have seen the end of the previous reservation yet, so a request is repeated.
 constexpr Duration kReservationRetryTimeout = 3s;
+
+struct PrimaryAccess {
+  std::unique_ptr<Client> client;
+  std::shared_ptr<OpenVolume> volume;  // Optional.
+};
 
 // For a failure to reach the primary.
 Error make_unchecked_error(Error error, bool is_rollback) {
@@ -41,36 +49,42 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
   auto loop = create_event_loop();
   RETURN_IF_ERROR(loop);
 
-  auto client = std::make_unique<AdminClient>();
-  AdminClient& self = *client;
-  self.key_path_ = std::filesystem::absolute(config->key_path).lexically_normal();
-  self.leader_timeout_ = leader_timeout;
-  self.loop_ = std::move(*loop);
-  self.wake_timer_ = self.loop_->create_timer([&self] { self.loop_->stop(); });
-  self.admin_ = std::make_unique<ClusterAdmin>(
-      *self.loop_, ClientOptions{.cells = config->cells, .credential = config->credential});
+  auto admin = std::make_unique<ClusterAdmin>(
+      **loop, ClientOptions{.cells = config->cells, .credential = config->credential});
+  auto client = std::make_unique<AdminClient>(**loop, *admin);
+  client->key_path_ = std::filesystem::absolute(config->key_path).lexically_normal();
+  client->leader_timeout_ = leader_timeout;
+  client->wake_timer_ = (*loop)->create_timer([&loop = **loop] { loop.stop(); });
+  client->own_loop_ = std::move(*loop);
+  client->own_admin_ = std::move(admin);
   return client;
 }
 
 template <typename Value, typename Start>
 Result<Value> AdminClient::wait_for_result(Start start) {
-  std::optional<Result<Value>> result;
-  start([&](Result<Value> finished) {
-    result = std::move(finished);
-    loop_->stop();
-  });
-  while (!result) pause(kPollInterval);
-  return std::move(*result);
+  const auto promise = std::make_shared<std::promise<Result<Value>>>();
+  std::future<Result<Value>> future = promise->get_future();
+  const auto finish = [promise, own_loop = own_loop_.get()](Result<Value> result) {
+    promise->set_value(std::move(result));
+    if (own_loop != nullptr) own_loop->stop();
+  };
+  if (own_loop_ == nullptr) {
+    loop_.post([start = std::move(start), finish]() mutable { start(finish); });
+  } else {
+    start(finish);
+    while (future.wait_for(0s) != std::future_status::ready) pause(kPollInterval);
+  }
+  return future.get();
 }
 
 std::vector<CellId> AdminClient::list_cells() {
-  return selected_cell_ ? std::vector{*selected_cell_} : admin_->get_cells().list_cells();
+  return selected_cell_ ? std::vector{*selected_cell_} : admin_.get_cells().list_cells();
 }
 
 Result<CellId> AdminClient::locate_volume(const std::string& name) {
   if (selected_cell_ || !has_several_cells()) return selected_cell_.value_or(kRootCell);
   return wait_for_result<CellId>(
-      [&](auto callback) { admin_->locate_volume(name, make_timeouts(kReplyTimeout), callback); });
+      [&](auto callback) { admin_.locate_volume(name, make_timeouts(kReplyTimeout), callback); });
 }
 
 Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duration timeout) {
@@ -84,8 +98,22 @@ Result<proto::AdminReply> AdminClient::call_available_cells(proto::AdminRequest 
   const CallTimeouts timeouts = request.has_roll_back_volume()
                                     ? CallTimeouts{timeout, leader_timeout_}
                                     : make_timeouts(timeout);
-  return wait_for_result<proto::AdminReply>([&](auto callback) {
-    admin_->call(std::move(request), {timeouts, selected_cell_}, callback);
+  if (expected_volume_ != VolumeId{}) request.set_expected_volume(to_integer(expected_volume_));
+  Result<proto::AdminReply> reply = wait_for_result<proto::AdminReply>([&](auto callback) {
+    admin_.call(std::move(request), {timeouts, selected_cell_}, callback);
+  });
+  if (reply && reply->has_volume()) {
+    RETURN_IF_ERROR(
+        check_volume_id(reply->volume().name(), VolumeId{reply->volume().id()}, expected_volume_));
+  }
+  return reply;
+}
+
+Result<proto::VolumeDescription> AdminClient::show_volume(const std::string& name) {
+  proto::AdminRequest request;
+  request.mutable_show_volume()->set_name(name);
+  return call(std::move(request)).map([](const proto::AdminReply& reply) {
+    return reply.volume();
   });
 }
 
@@ -94,7 +122,7 @@ Result<> AdminClient::wait_for_cells(
   if (!has_several_cells()) return {};
   proto::AdminRequest request;
   request.mutable_list_cells();
-  for (const MonotonicTime deadline = loop_->get_time() + leader_timeout_;; pause(kPollInterval)) {
+  for (const MonotonicTime deadline = loop_.get_time() + leader_timeout_;; pause(kPollInterval)) {
     const Result<proto::AdminReply> reply = call(request);
     RETURN_IF_ERROR(reply);
     std::vector<uint32_t> cells;
@@ -102,7 +130,7 @@ Result<> AdminClient::wait_for_cells(
       if (!cell.is_removed() && !has_followed(cell)) cells.push_back(cell.cell());
     }
     if (cells.empty()) return {};
-    if (loop_->get_time() < deadline) continue;
+    if (loop_.get_time() < deadline) continue;
     return make_error(ErrorCode::kTimeout,
                       "{} is recorded, but has not reached cell {}, where it takes effect once "
                       "that cell reaches the leader of cell 0",
@@ -112,10 +140,10 @@ Result<> AdminClient::wait_for_cells(
 
 std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminRequest request,
                                                                  Duration timeout) {
-  request.set_request_id(loop_->generate_random() | 1);
+  request.set_request_id(loop_.generate_random() | 1);
   std::vector<proto::AdminReply> replies;
   std::list<std::unique_ptr<Channel>> channels;  // Of the controllers that may still reply.
-  const ClientOptions& options = admin_->get_cells().get_options();
+  const ClientOptions& options = admin_.get_cells().get_options();
   const auto cell = options.cells.find(selected_cell_.value_or(kRootCell));
   if (cell == options.cells.end()) return {};
   for (const std::string& address : cell->second) {
@@ -126,14 +154,14 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
       replies.push_back(std::move(reply));
       channels.erase(channel);
     };
-    *channel = connect_channel(*loop_, address, options.credential, Service::kController,
+    *channel = connect_channel(loop_, address, options.credential, Service::kController,
                                {.on_frame = on_frame, .on_closed = [&, channel](const Error&) {
                                   channels.erase(channel);
                                 }});
     (*channel)->send_message(FrameType::kAdminRequest, request);
   }
-  const MonotonicTime deadline = loop_->get_time() + timeout;
-  while (!channels.empty() && loop_->get_time() < deadline) pause(kPollInterval);
+  const MonotonicTime deadline = loop_.get_time() + timeout;
+  while (!channels.empty() && loop_.get_time() < deadline) pause(kPollInterval);
   return replies;
 }
 
@@ -141,30 +169,48 @@ template <typename Value, typename Start>
 Result<Value> AdminClient::call_primary(const std::string& name, Duration timeout, Start start) {
   const Result<CellId> cell = locate_volume(name);
   RETURN_IF_ERROR(cell);
-  const ClientOptions& options = admin_->get_cells().get_options();
+  const ClientOptions& options = admin_.get_cells().get_options();
   auto addresses = find_controllers(options.cells, *cell);
   RETURN_IF_ERROR(addresses);
   // The root's referral then shows an outdated file.
-  const std::unique_ptr<Client> client =
-      create_client(*loop_, {.controller_addresses = *addresses,
-                             .cells = *cell == kRootCell ? options.cells : CellAddresses(),
-                             .credential = options.credential,
-                             .io_timeout = limit_timeout(timeout)});
-  return wait_for_result<Value>([&](auto callback) { start(*client, callback); });
+  PrimaryAccess access;
+  Result<Value> result = wait_for_result<Value>([&](auto callback) {
+    access.client =
+        create_client(loop_, {.controller_addresses = *addresses,
+                              .cells = *cell == kRootCell ? options.cells : CellAddresses(),
+                              .credential = options.credential,
+                              .io_timeout = limit_timeout(timeout)});
+    start(access, callback);
+  });
+  if (own_loop_ != nullptr) return result;
+  // Only the loop's thread may destroy them.
+  return wait_for_result<Value>([&](auto callback) {
+    std::exchange(access, {});
+    callback(std::move(result));
+  });
 }
 
 Result<proto::AttachmentResult> AdminClient::change_attachments(
     const std::string& name, const proto::AttachmentChange& change, Duration timeout) {
-  return call_primary<proto::AttachmentResult>(name, timeout, [&](Client& client, auto callback) {
-    client.change_attachments(name, change, callback);
-  });
+  const auto start = [&](PrimaryAccess& access, auto callback) {
+    access.client->open_volume(name, [&, callback](Result<std::shared_ptr<OpenVolume>> volume) {
+      const Result<> identity = volume.and_then([&](const std::shared_ptr<OpenVolume>& open) {
+        return check_volume_id(name, open->get_info().id, expected_volume_);
+      });
+      if (!identity) return callback(tl::unexpected(identity.error()));
+      access.volume = std::move(*volume);
+      access.volume->change_attachments(change, callback);
+    });
+  };
+  return call_primary<proto::AttachmentResult>(name, timeout, start);
 }
 
 Result<> AdminClient::request_reconnect(const std::string& name) {
   // The primary waits for the clients both before and after the notice.
-  return call_primary<void>(
-      name, kDefaultLeaderTimeout + kClientPresenceTimeout,
-      [&](Client& client, auto callback) { client.request_reconnect(name, callback); });
+  return call_primary<void>(name, kDefaultLeaderTimeout + kClientPresenceTimeout,
+                            [&](PrimaryAccess& access, auto callback) {
+                              access.client->request_reconnect(name, callback);
+                            });
 }
 
 Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
@@ -172,16 +218,14 @@ Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
   request.mutable_delete_volume()->set_name(name);
   const auto discard_reply = [](const proto::AdminReply&) {};
   if (!is_forced) return call_with_reservation(name, is_forced, request).map(discard_reply);
-  proto::AdminRequest query;
-  query.mutable_show_volume()->set_name(name);
-  const auto shown = call(query);
+  const auto shown = show_volume(name);
   RETURN_IF_ERROR(shown);
-  const VolumeId volume{shown->volume().id()};
-  request.mutable_delete_volume()->set_expected_volume(to_integer(volume));
+  const VolumeId volume{shown->id()};
+  request.set_expected_volume(to_integer(volume));
   // The reservation tells which clients the next volume of the name must refuse. Without it, that
   // volume refuses all clients of the bare name.
-  if (shown->volume().state() != proto::VOLUME_UNAVAILABLE) {
-    const auto reserved = reserve_volume(shown->volume(), /*is_rollback=*/false, is_forced);
+  if (shown->state() != proto::VOLUME_UNAVAILABLE) {
+    const auto reserved = reserve_volume(*shown, /*is_rollback=*/false, is_forced);
     if (reserved && reserved->volume == volume) {
       proto::AdminRequest reserved_request = request;
       *reserved_request.mutable_delete_volume()->mutable_reservation() =
@@ -206,17 +250,14 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
   proto::VolumeReservation& reservation =
       is_rollback ? *request.mutable_roll_back_volume()->mutable_reservation()
                   : *request.mutable_delete_volume()->mutable_reservation();
-  proto::AdminRequest query;
-  query.mutable_show_volume()->set_name(name);
   std::optional<MonotonicTime> deadline;
   std::optional<uint64_t> table_version;
   while (true) {
-    const auto shown = call(query);
+    const auto shown = show_volume(name);
     RETURN_IF_ERROR(shown);
     // A repetition must not reach a later volume of that name.
-    if (reservation.volume() == 0) reservation.set_volume(shown->volume().id());
-    const Result<VolumeReservation> reserved =
-        reserve_volume(shown->volume(), is_rollback, is_forced);
+    if (reservation.volume() == 0) reservation.set_volume(shown->id());
+    const Result<VolumeReservation> reserved = reserve_volume(*shown, is_rollback, is_forced);
     RETURN_IF_ERROR(reserved);
     if (reserved->volume != VolumeId{reservation.volume()})
       return make_error(ErrorCode::kNotFound, "volume '{}' has been deleted", name);
@@ -228,10 +269,10 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
     }
     table_version = reserved->table_version;
     reservation = encode_reservation(*reserved);
-    if (!deadline) deadline = loop_->get_time() + limit_timeout(kReservationRetryTimeout);
+    if (!deadline) deadline = loop_.get_time() + limit_timeout(kReservationRetryTimeout);
     Result<proto::AdminReply> reply = call(request, is_rollback ? kRollbackTimeout : kReplyTimeout);
     if (reply || reply.error().code != ErrorCode::kFenced) return reply;
-    if (loop_->get_time() >= *deadline) {
+    if (loop_.get_time() >= *deadline) {
       return tl::unexpected(Error{ErrorCode::kFailedPrecondition, reply.error().message});
     }
     pause(kDetachPollInterval);
@@ -252,15 +293,17 @@ Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescrip
   }
   if (volume.epoch() == 0)
     return VolumeReservation{VolumeId{volume.id()}};  // It has never started.
-  const MonotonicTime deadline = loop_->get_time() + limit_timeout(2 * kDetachTimeout) / 2;
+  const MonotonicTime deadline = loop_.get_time() + limit_timeout(2 * kDetachTimeout) / 2;
   while (true) {
     Result<VolumeReservation> reserved = call_primary<VolumeReservation>(
         name, is_forced && is_rollback ? kEpochChangeTimeout : kDefaultLeaderTimeout,
-        [&](Client& client, auto callback) { client.reserve_volume(name, is_forced, callback); });
+        [&](PrimaryAccess& access, auto callback) {
+          access.client->reserve_volume(name, is_forced, callback);
+        });
     if (reserved) return reserved;
     if (reserved.error().code != ErrorCode::kAttachedElsewhere)
       return tl::unexpected(make_unchecked_error(reserved.error(), is_rollback));
-    if (loop_->get_time() >= deadline) {
+    if (loop_.get_time() >= deadline) {
       return make_error(ErrorCode::kAttachedElsewhere,
                         "{}; stop and detach that client, or force the {} (--force)",
                         reserved.error().message, is_rollback ? "rollback" : "deletion");
@@ -270,8 +313,9 @@ Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescrip
 }
 
 void AdminClient::pause(Duration duration) {
+  if (own_loop_ == nullptr) return std::this_thread::sleep_for(duration);
   wake_timer_->start(duration);
-  loop_->run();
+  loop_.run();
 }
 
 CallTimeouts AdminClient::make_timeouts(Duration reply_timeout) const {
@@ -283,7 +327,7 @@ CallTimeouts AdminClient::make_timeouts(Duration reply_timeout) const {
 // Leaves every step the time for an attempt.
 Duration AdminClient::limit_timeout(Duration timeout) const {
   if (!deadline_) return timeout;
-  return std::min(timeout, std::max<Duration>(*deadline_ - loop_->get_time(), kPollInterval));
+  return std::min(timeout, std::max<Duration>(*deadline_ - loop_.get_time(), kPollInterval));
 }
 
 }  // namespace buddy

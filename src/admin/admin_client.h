@@ -22,18 +22,25 @@ class AdminClient {
   static Result<std::unique_ptr<AdminClient>> connect(
       const std::filesystem::path& config_path, Duration leader_timeout = kDefaultLeaderTimeout);
 
+  // For a thread other than the one that runs `loop` and `admin`, which several such clients may
+  // share. call_each_controller, get_session_count and get_key_path are then unavailable.
+  AdminClient(EventLoop& loop, ClusterAdmin& admin) : loop_(loop), admin_(admin) {}
+
   // Every later wait fails with kTimeout once `timeout` has passed, except the wait for the end of
   // a rollback, whose duration grows with the volume.
-  void set_deadline(Duration timeout) { deadline_ = loop_->get_time() + timeout; }
+  void set_deadline(Duration timeout) { deadline_ = loop_.get_time() + timeout; }
+  // Every later call about a volume fails with kNameReused if its name belongs to another one.
+  void expect_volume(VolumeId volume) { expected_volume_ = volume; }
 
   // Sets AdminCallOptions::cell for the later calls.
   void select_cell(std::optional<CellId> cell) { selected_cell_ = cell; }
   // The selected cell, or else all.
   std::vector<CellId> list_cells();
-  bool has_several_cells() { return admin_->get_cells().has_several_cells(); }
+  bool has_several_cells() { return admin_.get_cells().has_several_cells(); }
 
   // A refusal becomes an Error, and so does a reply that lacks a cell.
   Result<proto::AdminReply> call(proto::AdminRequest request, Duration timeout = kReplyTimeout);
+  Result<proto::VolumeDescription> show_volume(const std::string& name);
   // Unlike call, also returns a reply with silent_cells.
   Result<proto::AdminReply> call_available_cells(proto::AdminRequest request,
                                                  Duration timeout = kReplyTimeout);
@@ -61,17 +68,17 @@ class AdminClient {
   void pause(Duration duration);
   // Increases when the selected cell's leader or the connection to it changes.
   uint64_t get_session_count() {
-    return admin_->get_cells().get_session_count(selected_cell_.value_or(kRootCell));
+    return admin_.get_cells().get_session_count(selected_cell_.value_or(kRootCell));
   }
 
   // `path` is VOLUME@NAME. Without `is_forced`, fails like delete_volume.
   Result<proto::AdminReply> roll_back_volume(const std::string& path, bool is_forced);
 
  private:
-  // Calls start(callback), and waits for the callback's result.
+  // Calls start(callback) on the loop's thread, and waits for the callback's result.
   template <typename Value, typename Start>
   Result<Value> wait_for_result(Start start);
-  // Likewise with start(client, callback), and a new client of the cell of volume `name`.
+  // Likewise with start(access, callback), and a new client of the cell of volume `name`.
   template <typename Value, typename Start>
   Result<Value> call_primary(const std::string& name, Duration timeout, Start start);
   Result<CellId> locate_volume(const std::string& name);
@@ -84,12 +91,16 @@ class AdminClient {
   Duration limit_timeout(Duration timeout) const;
 
   std::filesystem::path key_path_;
-  Duration leader_timeout_{};
+  Duration leader_timeout_ = kDefaultLeaderTimeout;
   std::optional<MonotonicTime> deadline_;
-  std::unique_ptr<EventLoop> loop_;
+  // These three are null if another thread runs the loop.
+  std::unique_ptr<EventLoop> own_loop_;
   std::unique_ptr<Timer> wake_timer_;
-  std::unique_ptr<ClusterAdmin> admin_;
+  std::unique_ptr<ClusterAdmin> own_admin_;
+  EventLoop& loop_;
+  ClusterAdmin& admin_;
   std::optional<CellId> selected_cell_;
+  VolumeId expected_volume_{};
 };
 
 }  // namespace buddy

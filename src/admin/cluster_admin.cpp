@@ -32,6 +32,8 @@ std::string get_subject_volume(const Request& request) {
       return request.delete_volume().name();
     case Request::kSetVolumeLimits:
       return request.set_volume_limits().name();
+    case Request::kSetVolumeLabels:
+      return request.set_volume_labels().name();
     case Request::kConfirmVolume:
       return request.confirm_volume().name();
     case Request::kCreateSnapshot:
@@ -64,6 +66,7 @@ Scope get_scope(const Request& request) {
     case Request::kResizeVolume:
     case Request::kDeleteVolume:
     case Request::kSetVolumeLimits:
+    case Request::kSetVolumeLabels:
     case Request::kConfirmVolume:
       return Scope::kRoot;
     case Request::kListVolumes:

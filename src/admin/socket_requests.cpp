@@ -23,7 +23,7 @@ Result<std::string> open_socket(AdminClient& client, const std::string& gateway,
     const bool may_pass =
         error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnauthenticated;
     if (!may_pass || attempt_count == kMaxOpenAttemptCount) {
-      return make_error(error.code,
+      return make_error(may_pass ? ErrorCode::kUnavailable : error.code,
                         "the volume is attached, but gateway {} has not confirmed its socket, so "
                         "repeat the command: {}",
                         gateway, error.message);

@@ -52,6 +52,7 @@ Result<const Entry*> recall_outcome(const Table& table, const Change& change, ui
   const Entry* entry = nullptr;
   if (change.has_attach()) {
     entry = find_by_name(table, change.attach().name());
+    if (entry != nullptr && entry->creation_version() > version) entry = nullptr;
   } else if (change.has_open_token() || change.has_open_name() || change.has_open_library() ||
              change.has_renew()) {
     entry = find_by_generation(table, version);

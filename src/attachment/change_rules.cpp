@@ -171,8 +171,9 @@ class ChangeRules {
   }
 
   // A1 and A4.
-  Outcome attach(const Change::Attach& request) {
+  Outcome attach(Change::Attach request) {
     RETURN_IF_ERROR(validate_attach(request));
+    RETURN_IF_ERROR(clear_ended_references(request));
     if (const Entry* existing = find_by_name(table_, request.name());
         existing != nullptr && request.replaced_name() != request.name()) {
       return repeat_attach(*existing, request);
@@ -192,6 +193,7 @@ class ChangeRules {
     RETURN_IF_ERROR(added);
     Entry& entry = **added;
     entry.set_name(request.name());
+    entry.set_creation_version(table_.version());
     entry.set_gateway(request.gateway());
     entry.set_is_read_only(request.is_read_only());
     entry.set_is_preemptible(request.is_preemptible());
@@ -208,6 +210,13 @@ class ChangeRules {
   // B5.
   Outcome detach(const Change::Detach& request) {
     if (has_ended(request.name())) return nullptr;
+    if (request.has_creation_version() &&
+        !has_attachment(request.name(), request.creation_version())) {
+      if (find_by_name(table_, request.name()) == nullptr) return nullptr;
+      return make_error(ErrorCode::kNameReused,
+                        "attachment {:?} of volume '{}' has ended, and its name is used again",
+                        request.name(), volume_name_);
+    }
     const Result<Entry*> entry = get_by_name(request.name());
     RETURN_IF_ERROR(entry);
     if (request.requires_successor() && (*entry)->role() != Entry::SUCCESSOR) {
@@ -396,6 +405,30 @@ class ChangeRules {
     if (int{request.is_shared()} + int{request.is_read_only()} + int{is_migration} <= 1) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "--shared, --read-only and --migrate-from exclude each other");
+  }
+
+  // A delayed request thus neither replaces nor succeeds a later attachment of the same name.
+  Result<> clear_ended_references(Change::Attach& request) const {
+    if (request.has_replaced_creation_version() &&
+        !has_attachment(request.replaced_name(), request.replaced_creation_version())) {
+      request.clear_replaced_name();
+    }
+    if (!request.has_source_creation_version() ||
+        has_attachment(request.source_name(), request.source_creation_version())) {
+      return {};
+    }
+    if (find_by_name(table_, request.name()) == nullptr) {
+      return make_error(ErrorCode::kNotFound,
+                        "the source {:?} of the migration of volume '{}' has ended",
+                        request.source_name().substr(0, kMaxAttachmentNameBytes), volume_name_);
+    }
+    request.clear_source_name();
+    return {};
+  }
+
+  bool has_attachment(const std::string& name, uint64_t creation_version) const {
+    const Entry* entry = find_by_name(table_, name);
+    return entry != nullptr && entry->creation_version() == creation_version;
   }
 
   Outcome repeat_attach(const Entry& existing, const Change::Attach& request) {

@@ -1,40 +1,14 @@
 // buddy volume attach, detach, allow-handover and unlock.
 
-#include <cctype>
-
 #include <nlohmann/json.hpp>
 
-#include "admin/socket_requests.h"
-#include "attachment/endpoint.h"
+#include "admin/attachment_requests.h"
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
 #include "cli/name_option.h"
-#include "runtime/socket_address.h"
 
 namespace buddy {
 namespace {
-
-// A gateway or a leader that has just started needs this long to hear of the other.
-constexpr Duration kGatewayReportTimeout = 2s;
-constexpr Duration kGatewayPollInterval = 50ms;
-
-std::string escape_uri_path(std::string_view path) {
-  std::string escaped;
-  for (const unsigned char byte : path) {
-    const bool is_plain = byte < 0x80 && (std::isalnum(byte) != 0 ||
-                                          std::string_view("/-._~").find(static_cast<char>(byte)) !=
-                                              std::string_view::npos);
-    escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
-  }
-  return escaped;
-}
-
-// `address` is a gateway's listen address.
-std::string format_uri(const std::string& address, const std::string& export_name) {
-  const auto path = get_unix_path(address);
-  return path ? fmt::format("nbd+unix:///{}?socket={}", export_name, escape_uri_path(*path))
-              : fmt::format("nbd://{}/{}", address, export_name);
-}
 
 class AttachmentCommand : public AdminCommand {
  protected:
@@ -44,11 +18,8 @@ class AttachmentCommand : public AdminCommand {
 
   // Prints `message`, or with --json the attachments after the change.
   Result<> change_and_print(const proto::AttachmentChange& change, const std::string& message) {
-    const auto result = get_client().change_attachments(volume_name_, change);
+    const auto result = change_attachments(get_client(), volume_name_, change);
     RETURN_IF_ERROR(result);
-    if (change.has_detach() || change.has_detach_gateway()) {
-      remove_ended_sockets(get_client(), volume_name_);
-    }
     if (!is_json()) {
       fmt::print("{}\n", message);
       return {};
@@ -90,59 +61,34 @@ class AttachCommand : public AttachmentCommand {
   }
 
   Result<> execute() override {
-    proto::AdminRequest request;
-    request.mutable_show_volume()->set_name(volume_name_);
-    const auto volume = call(request);
-    RETURN_IF_ERROR(volume);
-    const Result<proto::ProcessStatus> gateway = find_gateway();
-    RETURN_IF_ERROR(gateway);
-    const auto result = get_client().change_attachments(volume_name_, make_change(gateway->name()));
-    RETURN_IF_ERROR(result);
-    const proto::Attachment& attachment = result->attachment();
-    const std::string export_name =
-        format_endpoint({volume_name_, VolumeId{volume->volume().id()}, attachment.token()});
-    if (!replaced_name_.empty()) remove_ended_sockets(get_client(), volume_name_);
     const bool is_nbd = transport_ == "nbd";
-    const Result<std::string> address =
-        is_nbd ? format_uri(gateway->address(), export_name)
-               : open_socket(get_client(), gateway->name(), export_name);
-    if (!address) return tl::unexpected(address.error());
+    const Result<AttachedExport> attached =
+        attach_volume(get_client(), volume_name_, make_request(),
+                      is_nbd ? Transport::kNbd : Transport::kVhostUser);
+    RETURN_IF_ERROR(attached);
     if (!is_json()) {
-      fmt::print("{}\n", *address);
+      fmt::print("{}\n", attached->address);
       return {};
     }
-    nlohmann::ordered_json json = {{is_nbd ? "uri" : "socket", *address}};
-    if (is_nbd) json["export"] = export_name;
-    json["name"] = attachment.name();
-    json["gateway"] = gateway->name();
-    json["role"] = get_role_name(attachment.role());
+    nlohmann::ordered_json json = {{is_nbd ? "uri" : "socket", attached->address}};
+    if (is_nbd) json["export"] = attached->export_name;
+    json["name"] = attached->attachment.name();
+    json["gateway"] = attached->gateway.name();
+    json["role"] = get_role_name(attached->attachment.role());
     print_json(json);
     return {};
   }
 
-  Result<proto::ProcessStatus> find_gateway() {
-    proto::AdminRequest request;
-    request.mutable_find_gateway()->set_name(gateway_);
-    for (Duration waited{};; waited += kGatewayPollInterval) {
-      const auto reply = call(request);
-      if (reply || reply.error().code != ErrorCode::kNotFound || waited >= kGatewayReportTimeout) {
-        return reply.map([](const proto::AdminReply& found) { return found.gateway(); });
-      }
-      get_client().pause(kGatewayPollInterval);
-    }
-  }
-
-  proto::AttachmentChange make_change(const std::string& gateway) const {
-    proto::AttachmentChange change;
-    proto::AttachmentChange::Attach& attach = *change.mutable_attach();
+  proto::AttachmentChange::Attach make_request() const {
+    proto::AttachmentChange::Attach attach;
     attach.set_name(name_);
-    attach.set_gateway(gateway);
+    attach.set_gateway(gateway_);
     attach.set_replaced_name(replaced_name_);
     attach.set_source_name(source_name_);
     attach.set_is_shared(is_shared_);
     attach.set_is_read_only(is_read_only_);
     attach.set_is_preemptible(is_preemptible_);
-    return change;
+    return attach;
   }
 
   std::string name_;

@@ -172,6 +172,7 @@ class UpCommand : public ClusterCommand {
     const std::string socket_path = cluster.get_socket_path();
     const std::string dashboard_url = fmt::format(
         "http://{}/", topology.get_processes(Role::kController).front()->get_dashboard_address());
+    const auto apis = topology.get_processes(Role::kApi);
     if (socket_path.size() >= sizeof(sockaddr_un::sun_path)) {
       fmt::print(stderr,
                  "warning: {} exceeds the {} bytes of a Unix socket address; NBD clients need a "
@@ -187,7 +188,10 @@ class UpCommand : public ClusterCommand {
     fmt::print("Started {} of {} processes.\n", started_count, topology.processes.size());
     print_table({{"Commands:", "export BUDDY_CONFIG=" + config_path},
                  {"Volumes:", "nbd+unix:///NAME?socket=" + socket_path},
-                 {"Dashboard:", dashboard_url}});
+                 {"Dashboard:", dashboard_url},
+                 {"API:", apis.empty() ? "none"
+                                       : "https://" + apis.front()->get_address() +
+                                             ", with the token in api.json"}});
   }
 
   LocalTopologyOptions topology_;

@@ -1,6 +1,7 @@
-// buddy server, controller, gateway and etcd.
+// buddy server, controller, gateway, api and etcd.
 
 #include "command_line/command.h"
+#include "daemon/api_daemon.h"
 #include "daemon/background_process.h"
 #include "daemon/daemons.h"
 #include "daemon/gateway_upgrade.h"
@@ -13,6 +14,12 @@ namespace {
 class ServerCommand : public Command {
   Result<> run(const GlobalOptions& global) override {
     return global.get_config_path().and_then(load_server_config).and_then(run_server);
+  }
+};
+
+class ApiCommand : public Command {
+  Result<> run(const GlobalOptions& global) override {
+    return global.get_config_path().and_then(load_api_config).and_then(run_api);
   }
 };
 
@@ -94,6 +101,7 @@ class EtcdCommand : public Command {
 
 const CommandRegistration<ServerCommand> kServer("server", "Run a storage server");
 const CommandRegistration<GatewayCommand> kGateway("gateway", "Run an NBD gateway");
+const CommandRegistration<ApiCommand> kApi("api", "Run the HTTPS API");
 const CommandRegistration<ControllerCommand> kController("controller", "Run a controller");
 const CommandRegistration<EtcdCommand> kEtcd("etcd", "Run an etcd member of the control plane");
 

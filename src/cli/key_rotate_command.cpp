@@ -15,6 +15,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_command.h"
+#include "cli/cluster/api_files.h"
 #include "cli/cluster/key_directory.h"
 #include "cli/key_inventory.h"
 #include "command_line/output.h"
@@ -72,6 +73,7 @@ class KeyRotateCommand : public AdminCommand {
     issuer->secrets.erase(issuer->secrets.begin());
     RETURN_IF_ERROR(write_keys(*issuer, *inventory));
     RETURN_IF_ERROR(replace_key(path, *issuer));
+    RETURN_IF_ERROR(renew_api_access(get_directory()));
     print_result(*inventory, new_id);
     return {};
   }

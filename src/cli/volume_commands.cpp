@@ -1,4 +1,4 @@
-// buddy volume create, list, show, resize, limit, confirm and delete.
+// buddy volume create, list, show, resize, limit, label, confirm and delete.
 
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -41,6 +41,11 @@ std::string format_limits(const proto::VolumeLimits& limits) {
   return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
 }
 
+google::protobuf::RepeatedPtrField<std::string> sort_labels(std::vector<std::string> labels) {
+  std::ranges::sort(labels);
+  return {labels.begin(), labels.end()};
+}
+
 void print_copies(const proto::VolumeDescription& volume) {
   std::vector<TableRow> rows = {{"SERVER", "ZONE", "ROLE", "CONDITION", "COMPLETE", "COVERAGE"}};
   for (const proto::CopyDescription& copy : volume.copies()) {
@@ -64,6 +69,8 @@ void print_volume(const proto::VolumeDescription& volume, bool has_cells,
       {"Retained:", format_retained(volume)},
       {"Epoch:", std::to_string(volume.epoch())},
       {"Limits:", format_limits(volume.limits())}};
+  if (!volume.labels().empty())
+    rows.push_back({"Labels:", fmt::to_string(fmt::join(volume.labels(), ", "))});
   if (has_cells) rows.push_back({"Cell:", std::to_string(volume.cell())});
   rows.insert(rows.end(), attachment_rows.begin(), attachment_rows.end());
   std::ranges::move(format_usage_rows(volume), std::back_inserter(rows));
@@ -149,6 +156,7 @@ class CreateCommand : public VolumeCommand {
         .set_required();
     options.add("--count", count_, "Create NAME0 to NAME<count - 1> instead of NAME");
     options.add("--zone", zone_, "Preferred zone of the primary");
+    options.add("--label", labels_, "KEY=VALUE, by which `volume list` can select");
     declare_cell_option(options, "The cell [default: by free space and load]");
     declare_limits(options);
   }
@@ -180,6 +188,7 @@ class CreateCommand : public VolumeCommand {
       volume.set_name(count_ ? name_ + std::to_string(index) : name_);
       volume.set_size_bytes(size_bytes_);
       volume.set_preferred_zone(zone_);
+      *volume.mutable_labels() = sort_labels(labels_);
       set_limits(*volume.mutable_limits());
     }
     return request;
@@ -200,6 +209,7 @@ class CreateCommand : public VolumeCommand {
 
   uint64_t size_bytes_ = 0;
   std::optional<uint64_t> count_;
+  std::vector<std::string> labels_;
   std::string zone_;
 };
 
@@ -218,6 +228,7 @@ class ListCommand : public AdminCommand {
     options.add("--name", name_part_, "Only volumes whose name contains this");
     add_name_option(options, "--gateway", gateway_,
                     "Only volumes with an attachment at this gateway");
+    options.add("--label", labels_, "Only volumes with this KEY=VALUE");
     declare_cell_option(options, "Only volumes of this cell");
   }
 
@@ -251,6 +262,7 @@ class ListCommand : public AdminCommand {
     query.set_server(server_);
     query.set_name_part(name_part_);
     query.set_gateway(gateway_);
+    *query.mutable_labels() = sort_labels(labels_);
     if (state_) query.set_state(*state_);
     do {
       auto reply = get_client().call_available_cells(request);
@@ -292,6 +304,7 @@ class ListCommand : public AdminCommand {
   std::string server_;
   std::string name_part_;
   std::string gateway_;
+  std::vector<std::string> labels_;
   Result<> completeness_;
   bool has_warned_ = false;
   nlohmann::ordered_json entries_ = nlohmann::ordered_json::array();
@@ -401,6 +414,29 @@ class LimitCommand : public VolumeCommand {
   }
 };
 
+class LabelCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add("KEY=VALUE", labels_, "They replace all of the volume's labels");
+    options.add_flag("--clear", is_clearing_, "Remove all labels instead");
+  }
+
+  Result<> check_arguments() const override {
+    if (labels_.empty() == is_clearing_) return {};
+    return make_error(ErrorCode::kInvalidArgument, "give either labels or --clear");
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_set_volume_labels()->set_name(name_);
+    *request.mutable_set_volume_labels()->mutable_labels() = sort_labels(labels_);
+    return call_and_print(request);
+  }
+
+  std::vector<std::string> labels_;
+  bool is_clearing_ = false;
+};
+
 class ConfirmCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
@@ -448,6 +484,7 @@ const CommandRegistration<ListCommand> kList("volume list", "List the volumes");
 const CommandRegistration<ShowCommand> kShow("volume show", "Show a volume's state and copies");
 const CommandRegistration<ResizeCommand> kResize("volume resize", "Grow a volume");
 const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
+const CommandRegistration<LabelCommand> kLabel("volume label", "Replace a volume's labels");
 const CommandRegistration<ConfirmCommand> kConfirm(
     "volume confirm", "Confirm a restored volume, or clear the report of a diverged one");
 const CommandRegistration<DeleteCommand> kDelete("volume delete", "Delete a volume and its data");

@@ -29,6 +29,8 @@ enum class ErrorCode : uint32_t {
   kCancelled,
   // Unlike with kDamaged, an absent copy may still hold the block.
   kDamagedOnReachableCopies,
+  // The name now belongs to a later volume, snapshot or attachment than the expected one.
+  kNameReused,
 };
 
 struct Error {

@@ -16,6 +16,8 @@ Result<ClientConfig> load_cluster_table(const std::filesystem::path& path,
   return config;
 }
 
+}  // namespace
+
 CellAddresses read_cells(ConfigTable& table) {
   CellAddresses cells;
   std::map<std::string, CellId> owners;
@@ -43,8 +45,6 @@ CellAddresses read_cells(ConfigTable& table) {
   }
   return cells;
 }
-
-}  // namespace
 
 CellId read_cell(ConfigTable& table, const std::string& key) {
   uint32_t number = 0;

@@ -23,6 +23,9 @@ struct ClientConfig {
 // Returns kRootCell if the key is absent.
 CellId read_cell(ConfigTable& table, const std::string& key);
 
+// `table` is [cluster].
+CellAddresses read_cells(ConfigTable& table);
+
 // Also loads the key file, which must grant `required_right`.
 ClientConfig read_client_config(ConfigTable& root, std::optional<Right> required_right);
 

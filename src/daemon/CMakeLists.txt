@@ -1,4 +1,4 @@
-add_component(daemon buddy_admin buddy_config buddy_etcd buddy_frontend buddy_server)
+add_component(daemon buddy_api buddy_config buddy_etcd buddy_frontend buddy_server)
 
 # The dashboard's files are compiled into the executable.
 foreach(extension html css js)

@@ -20,6 +20,7 @@ ErrorCode convert_error_code(buddy::ErrorCode code) {
     case buddy::ErrorCode::kInvalidArgument:
       return ErrorCode::kInvalidArgument;
     case buddy::ErrorCode::kNotFound:
+    case buddy::ErrorCode::kNameReused:
       return ErrorCode::kNotFound;
     case buddy::ErrorCode::kOutOfRange:
       return ErrorCode::kOutOfRange;

@@ -66,6 +66,7 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kResizeVolume:
     case Request::kDeleteVolume:
     case Request::kSetVolumeLimits:
+    case Request::kSetVolumeLabels:
     case Request::kCreateSnapshot:
     case Request::kDeleteSnapshot:
     case Request::kRollBackVolume:

@@ -77,7 +77,40 @@ Result<> validate_volume_limits(uint64_t max_operations_per_second, uint64_t max
   return {};
 }
 
+Result<> validate_labels(const google::protobuf::RepeatedPtrField<std::string>& labels) {
+  size_t size_bytes = 0;
+  for (const std::string& label : labels) size_bytes += label.size();
+  if (labels.size() > kMaxLabelCount || size_bytes > kMaxLabelBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "found {} labels of {} bytes, expected at most {} labels and {} bytes",
+                      labels.size(), size_bytes, kMaxLabelCount, kMaxLabelBytes);
+  }
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  std::string_view previous_key;
+  for (const std::string_view label : labels) {
+    const std::string_view key = label.substr(0, label.find('='));
+    RETURN_IF_ERROR(validate_name("label key", key));
+    if (key == label || !std::ranges::all_of(label, is_printable)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid label {}: expected KEY=VALUE in printable ASCII",
+                        quote_text(label));
+    }
+    if (key == std::exchange(previous_key, key))
+      return make_error(ErrorCode::kInvalidArgument, "the label key '{}' occurs twice", key);
+  }
+  if (std::ranges::is_sorted(labels)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the labels are not sorted");
+}
+
+Result<> check_volume_id(std::string_view name, VolumeId id, VolumeId expected_id) {
+  if (expected_id == VolumeId{} || id == expected_id) return {};
+  return make_error(ErrorCode::kNameReused,
+                    "volume '{}' has the id {}, not {}: its name has been used again", name, id,
+                    expected_id);
+}
+
 Result<> validate_volume(const proto::VolumeSpecification& specification) {
+  RETURN_IF_ERROR(validate_labels(specification.labels()));
   RETURN_IF_ERROR(validate_name("volume name", specification.name()));
   RETURN_IF_ERROR(validate_volume_size(specification.size_bytes()));
   return validate_volume_limits(specification.limits().max_operations_per_second(),

@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/cluster/api_files.h"
 #include "cli/cluster/rack_cells.h"
 #include "cli/cluster/rename_check.h"
 #include "daemon/daemon_config.h"
@@ -168,6 +169,9 @@ Result<> remove_generated_configs(const fs::path& directory) {
     if (!*is_generated) continue;
     fs::remove(fs::path(entry.path()).replace_extension(".key"));
     fs::remove(entry.path());
+    fs::remove(directory / get_api_certificate_path({.name = entry.path().stem(),
+                                                     .host = directory.parent_path().filename()})
+                               .filename());
   }
   return {};
 }
@@ -203,7 +207,12 @@ Result<> write_host_keys(const Topology& topology,
   if (std::ranges::count(processes, Role::kEtcd, &ProcessSpecification::role) > 0)
     std::ranges::copy(list_tls_files(), std::back_inserter(files));
   // It comes first, because it marks the keys as generated.
-  RETURN_IF_ERROR(write_client_config(topology, host_directory / "cluster.toml", files.front()));
+  if (!files.empty())
+    RETURN_IF_ERROR(write_client_config(topology, host_directory / "cluster.toml", files.front()));
+  for (const ProcessSpecification* process : processes) {
+    if (process->role == Role::kApi && !get_api_certificate_path(*process).empty())
+      files.push_back(get_api_certificate_path(*process));
+  }
   for (const fs::path& file : files) {
     RETURN_IF_ERROR(copy_credential(credentials / file, host_directory / file));
   }
@@ -239,12 +248,18 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
   const Role role = process.role;
   const CellId cell = process.cell.value_or(kRootCell);
   TomlWriter writer;
-  add_cluster_table(writer, topology, ".." / get_key_path(topology, process),
+  add_cluster_table(writer, topology,
+                    role == Role::kApi ? "" : ".." / get_key_path(topology, process),
                     role == Role::kGateway ? process.zone : "");
 
   writer.begin_table(fmt::format("[{}]", get_role_name(role)));
   writer.add_string("name", process.name);
-  if (role != Role::kGateway) writer.add_string("data_directory", process.data_directory);
+  if (role == Role::kApi) {
+    writer.add_string("address", process.get_address());
+    writer.add_string("certificate_file", get_api_certificate_path(process).filename());
+  } else if (role != Role::kGateway) {
+    writer.add_string("data_directory", process.data_directory);
+  }
   if (role == Role::kServer) {
     writer.add_string("zone", process.zone);
     writer.add_string("rack", process.rack);

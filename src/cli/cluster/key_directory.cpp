@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/cluster/api_files.h"
 #include "rpc/key_file.h"
 
 namespace buddy {
@@ -46,6 +47,7 @@ fs::path get_key_path(const Topology& topology, const ProcessSpecification& proc
 
 Result<> issue_process_key(const Topology& topology, const ProcessSpecification& process,
                            const fs::path& directory, bool may_self_attach) {
+  if (process.role == Role::kApi) return issue_api_certificate(process, directory);
   const fs::path path = directory / get_key_path(topology, process);
   if (fs::exists(path)) return load_key(path).map([](const Key&) {});
   const Result<Key> issuer = load_key(directory / kClusterKeyFile, Right::kAdminister);

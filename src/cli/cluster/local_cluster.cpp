@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 
+#include "cli/cluster/api_files.h"
 #include "cli/cluster/deployment.h"
 #include "cli/cluster/rack_cells.h"
 #include "common/quantities.h"
@@ -128,6 +129,8 @@ Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
 
 Result<> LocalCluster::write_shared_files() const {
   RETURN_IF_ERROR(create_credentials(get_config_directory(), /*has_client_key=*/true));
+  if (const auto apis = topology_.get_processes(Role::kApi); !apis.empty())
+    RETURN_IF_ERROR(write_api_access(*apis.front(), get_config_directory()));
   RETURN_IF_ERROR(write_inventory(topology_, directory_));
   RETURN_IF_ERROR(write_prometheus_targets(topology_, directory_ / "prometheus_targets.json"));
   return write_client_config(topology_, get_client_config_path(), "config/cluster.key");

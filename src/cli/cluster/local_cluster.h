@@ -5,6 +5,7 @@
 //   topology.toml   what runs; the other configuration files are generated from it
 //   cluster.toml    for administrative commands and clients
 //   nbd.sock        the gateway's socket
+//   api.json        the address of the HTTPS API, and a token
 //   config/         keys and one file per process
 //   data/NAME/      a process's state, which may be emptied or deleted while it is stopped
 //   logs/, run/     output and lock files

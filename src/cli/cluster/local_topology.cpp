@@ -130,10 +130,11 @@ class EntryWriter {
     return {};
   }
 
-  Result<> add_gateway() {
-    begin_entry(Role::kGateway, "10.0.0.2");
-    text_ += "name = \"gateway-1\"\n";
-    return add_port("port", count_ports(Role::kGateway));
+  // A gateway or an API.
+  Result<> add_front_end(Role role) {
+    begin_entry(role, "10.0.0.2");
+    text_ += fmt::format("name = \"{}-1\"\n", get_role_name(role));
+    return add_port("port", count_ports(role));
   }
 
   Result<> add_server(ServerLayout& layout, uint32_t servers_per_rack, uint32_t loop_count) {
@@ -245,7 +246,8 @@ Result<std::string> format_local_topology(const LocalTopologyOptions& options) {
   EntryWriter writer(options.network_namespace_directory.empty() ? generate_loopback_host() : "",
                      kFirstPort);
   for (uint32_t cell = 0; cell < cell_count; ++cell) RETURN_IF_ERROR(writer.add_controllers(cell));
-  RETURN_IF_ERROR(writer.add_gateway());
+  RETURN_IF_ERROR(writer.add_front_end(Role::kGateway));
+  RETURN_IF_ERROR(writer.add_front_end(Role::kApi));
   ServerLayout layout(cell_count, options.servers_per_rack);
   const uint32_t server_count = options.server_count.value_or(
       cell_count == 1 ? kOnlyCellServerCount : cell_count * kCellServerCount);

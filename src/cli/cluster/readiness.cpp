@@ -60,7 +60,7 @@ Result<> check_processes_listed(AdminClient& client, const ProcessList& started)
   RETURN_IF_ERROR(reply);
   const auto& listed = reply->status().processes();
   for (const ProcessSpecification* process : started) {
-    if (process->role == Role::kServer) continue;
+    if (process->role == Role::kServer || process->role == Role::kApi) continue;
     const auto entry = std::ranges::find(listed, process->name, &proto::ProcessStatus::name);
     if (entry == listed.end() || entry->state() != "up") {
       return make_error(ErrorCode::kUnavailable, "the leader has not heard {}", process->name);

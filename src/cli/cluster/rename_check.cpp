@@ -87,7 +87,7 @@ Result<> check_no_process_renamed(const Topology& topology,
     get_group(process).current_directories.insert(process.data_directory);
   }
   for (const ProcessSpecification& process : topology.processes) {
-    if (!process.has_default_name) continue;
+    if (!process.has_default_name || process.role == Role::kApi) continue;
     const std::string previous_name = find_previous_name(process, get_group(process));
     if (previous_name == process.name) continue;
     return make_error(ErrorCode::kFailedPrecondition,

@@ -39,8 +39,11 @@ Result<> restart_group(const LocalCluster& cluster, AdminClient& client, const P
   }
   proto::CheckStop selection;
   for (const ProcessSpecification* process : group) selection.add_names(process->name);
-  RETURN_IF_ERROR(wait_for_stop_verdict(client, selection, options.timeout, options.report_progress)
-                      .and_then(check_stop_verdict));
+  if (group.front()->role != Role::kApi) {
+    RETURN_IF_ERROR(
+        wait_for_stop_verdict(client, selection, options.timeout, options.report_progress)
+            .and_then(check_stop_verdict));
+  }
   options.report_progress(fmt::format("restarting {}", fmt::join(selection.names(), " ")));
   RETURN_IF_ERROR(cluster.stop(group, kStopTimeout));
   RETURN_IF_ERROR(cluster.start(group));

@@ -8,7 +8,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "admin/cluster_settings.h"
-#include "daemon/daemon_config.h"
+#include "daemon/api_daemon.h"
 #include "rpc/validation.h"
 #include "runtime/socket_address.h"
 
@@ -22,8 +22,11 @@ struct RoleTraits {
 };
 
 const RoleTraits& get_traits(Role role) {
-  static constexpr std::array<RoleTraits, 4> kTraits = {
-      {{"etcd", 7020, 3}, {"controller", 7000, 3}, {"server", 7100, 1}, {"gateway", 7040, 1}}};
+  static constexpr std::array<RoleTraits, 5> kTraits = {{{"etcd", 7020, 3},
+                                                         {"controller", 7000, 3},
+                                                         {"server", 7100, 1},
+                                                         {"gateway", 7040, 1},
+                                                         {"api", 7080, 2}}};
   return kTraits.at(static_cast<size_t>(role));
 }
 
@@ -64,7 +67,8 @@ void read_role_keys(ConfigTable& table, ProcessSpecification& process) {
     if (table.contains("listen")) process.listen_addresses = config.options.listen_addresses;
   }
   if (process.role == Role::kEtcd) validate_tuning<EtcdConfig>(table);
-  if (process.role == Role::kServer || process.role == Role::kController) {
+  if (process.role == Role::kApi) validate_tuning<ApiConfig>(table);
+  if (process.role != Role::kEtcd && process.role != Role::kGateway) {
     std::string listen_host;
     table.read("listen_host", listen_host);
   }
@@ -112,7 +116,8 @@ class TopologyReader {
     if (topology_.is_removed(kRootCell)) root_.reject("removed_cells", "cell 0 cannot be removed");
     read_controllers();
     for (ConfigTable& entry : root_.get_tables("server")) read_servers(entry);
-    for (ConfigTable& entry : root_.get_tables("gateway")) read_gateway(entry);
+    for (ConfigTable& entry : root_.get_tables("gateway")) read_single(entry, Role::kGateway);
+    for (ConfigTable& entry : root_.get_tables("api")) read_single(entry, Role::kApi);
     for (ProcessSpecification& process : topology_.processes) {
       if (process.role != Role::kEtcd || process.has_metrics_port) continue;
       const uint32_t port = process.get_last_port() + 1;
@@ -166,7 +171,8 @@ class TopologyReader {
 
   void read_defaults() {
     ConfigTable defaults = root_.get_table("defaults");
-    for (const Role role : {Role::kEtcd, Role::kController, Role::kServer, Role::kGateway}) {
+    for (const Role role :
+         {Role::kEtcd, Role::kController, Role::kServer, Role::kGateway, Role::kApi}) {
       ProcessSpecification& process = defaults_[role];
       process.role = role;
       if (role == Role::kGateway) {
@@ -263,11 +269,12 @@ class TopologyReader {
     }
   }
 
-  void read_gateway(ConfigTable& entry) {
-    ProcessSpecification gateway = defaults_[Role::kGateway];
-    read_location(entry, gateway);
-    gateway.name = make_default_name(gateway, "gateway-");
-    add_process(entry, gateway);
+  // An entry that describes one process.
+  void read_single(ConfigTable& entry, Role role) {
+    ProcessSpecification process = defaults_[role];
+    read_location(entry, process);
+    process.name = make_default_name(process, get_role_name(role) + "-");
+    add_process(entry, process);
   }
 
   std::string make_default_name(const ProcessSpecification& process, std::string_view prefix) {

@@ -13,7 +13,7 @@
 
 namespace buddy {
 
-enum class Role { kEtcd, kController, kServer, kGateway };
+enum class Role { kEtcd, kController, kServer, kGateway, kApi };
 
 // Also the name of the role's command and of its configuration table.
 std::string get_role_name(Role role);
@@ -25,13 +25,14 @@ struct ProcessSpecification {
   std::string zone;
   std::string rack;
   std::string host;
-  // Absent for a gateway, and for a server until its entry or assign_racks gives it one.
+  // Absent for a gateway and an API, and for a server until its entry or assign_racks gives it one.
   std::optional<CellId> cell;
   // The process uses get_port_count() consecutive ports:
   //   server:     data and fill for each loop, then metrics
   //   controller: control, dashboard, metrics
   //   etcd:       client, peer, and metrics unless another process has that port
   //   gateway:    metrics
+  //   api:        HTTPS, metrics
   uint32_t first_port = 0;
   uint32_t loop_count = 1;
   // A relative path starts from the directory of the generated configuration file.

@@ -52,6 +52,7 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   }
   if (request.has_resize_volume()) return resize_volume(request);
   if (request.has_set_volume_limits()) return set_volume_limits(request);
+  if (request.has_set_volume_labels()) return set_volume_labels(request);
   if (request.has_delete_volume()) return delete_volume(request);
   if (request.has_create_snapshot() || request.has_delete_snapshot() ||
       request.has_roll_back_volume()) {
@@ -144,6 +145,18 @@ Result<> ChangeWriter::set_volume_limits(const Request& request) {
   return {};
 }
 
+Result<> ChangeWriter::set_volume_labels(const Request& request) {
+  const proto::SetVolumeLabels& change = request.set_volume_labels();
+  const Result<const Volume*> volume = find_volume(context_.state, change.name());
+  RETURN_IF_ERROR(volume);
+  RETURN_IF_ERROR(validate_labels(change.labels()));
+  proto::LogEntry entry = make_entry(request);
+  entry.mutable_change_volume()->set_volume(to_integer((*volume)->id));
+  *entry.mutable_change_volume()->mutable_labels()->mutable_labels() = change.labels();
+  context_.add_volume_entry((*volume)->id, std::move(entry));
+  return {};
+}
+
 Result<> ChangeWriter::delete_volume(const Request& request) {
   return find_volume(context_.state, request.delete_volume().name())
       .and_then([&](const Volume* volume) -> Result<> {
@@ -152,10 +165,6 @@ Result<> ChangeWriter::delete_volume(const Request& request) {
             [&](const Error&) { lineages_.cancel_reservation(*volume, deletion.reservation()); }));
         if (deletion.has_reservation()) {
           RETURN_IF_ERROR(check_reservation(*volume, deletion.reservation()));
-        }
-        if (deletion.expected_volume() != 0 && VolumeId{deletion.expected_volume()} != volume->id) {
-          return make_error(ErrorCode::kNotFound,
-                            "volume '{}' has been deleted, and its name used again", volume->name);
         }
         RETURN_IF_ERROR(record_former_clients(*volume, deletion.reservation()));
         log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);

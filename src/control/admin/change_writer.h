@@ -31,6 +31,7 @@ class ChangeWriter {
  private:
   Result<> resize_volume(const proto::AdminRequest& request);
   Result<> set_volume_limits(const proto::AdminRequest& request);
+  Result<> set_volume_labels(const proto::AdminRequest& request);
   Result<> delete_volume(const proto::AdminRequest& request);
   // Logs what the next volume with the name of `volume` inherits.
   Result<> record_former_clients(const Volume& volume, const proto::VolumeReservation& reservation);

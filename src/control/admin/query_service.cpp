@@ -19,7 +19,8 @@ namespace {
 
 constexpr uint32_t kMaxPageSize = 10'000;
 constexpr size_t kMaxSuggestionCandidates = 400;
-constexpr size_t kMaxScannedVolumesPerPage = 100'000;
+// Keeps a filtered page from occupying the leader for more than a few milliseconds.
+constexpr size_t kMaxScannedVolumesPerPage = kMaxPageSize;
 // A scan takes about 0.1 microseconds per volume, so repeated requests use a few percent of a core.
 constexpr Duration kSummaryLifetimePerVolume = 3us;
 
@@ -243,6 +244,8 @@ proto::VolumeDescription QueryService::describe_volume(const Volume& volume,
   description.mutable_limits()->set_max_operations_per_second(volume.max_operations_per_second);
   description.mutable_limits()->set_max_bytes_per_second(volume.max_bytes_per_second);
   description.set_preferred_zone(volume.preferred_zone);
+  description.mutable_labels()->Assign(volume.labels.begin(), volume.labels.end());
+  description.set_source_snapshot_id(volume.source_snapshot_id);
   description.set_snapshot_reserved_bytes(volume.get_lineage().snapshot_bytes());
   description.set_snapshot_held_bytes(volume.get_lineage().held_bytes());
   if (leader_ != nullptr)
@@ -290,6 +293,7 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
 
 Result<> QueryService::list_volumes(const proto::ListVolumes& request,
                                     proto::VolumePage& page) const {
+  RETURN_IF_ERROR(validate_labels(request.labels()));
   const ServerRecord* server = nullptr;
   if (!request.server().empty()) {
     RETURN_IF_ERROR(
@@ -310,6 +314,7 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
     if (!contains_ignoring_case(entry->first, request.name_part())) continue;
     const Volume& volume = *state_.volumes.find(entry->second);
     if (server != nullptr && std::ranges::none_of(volume.copies, is_on_server)) continue;
+    if (!std::ranges::includes(volume.labels, request.labels())) continue;
     const VolumeHealth health = get_health(volume);
     if (request.has_state() && health.state != request.state()) continue;
     if (request.excludes_healthy() && health.state == proto::VOLUME_HEALTHY) continue;

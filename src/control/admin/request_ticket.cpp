@@ -2,6 +2,8 @@
 
 #include <set>
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_queries.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -32,6 +34,9 @@ std::string make_subject(const proto::AdminRequest& request) {
   if (request.has_set_volume_limits()) {
     return fmt::format("the limits of volume '{}'", request.set_volume_limits().name());
   }
+  if (request.has_set_volume_labels()) {
+    return fmt::format("the labels of volume '{}'", request.set_volume_labels().name());
+  }
   if (request.has_set_server_mode()) {
     return fmt::format("the mode of server '{}'", request.set_server_mode().name());
   }
@@ -43,11 +48,27 @@ std::string make_subject(const proto::AdminRequest& request) {
   return request.has_update_settings() ? "the settings" : "";
 }
 
+// Fails if `volume` or its snapshot is a later one than the request means.
+Result<> check_identity(const Volume& volume, const proto::AdminRequest& request) {
+  RETURN_IF_ERROR(check_volume_id(volume.name, volume.id, VolumeId{request.expected_volume()}));
+  if (volume.id > VolumeId{request.ticket().last_volume_id()}) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' was created after the request began", volume.name);
+  }
+  const proto::SnapshotName& deleted = request.delete_snapshot();
+  const auto* snapshot =
+      find_snapshot(volume.get_lineage(), deleted.name(), &proto::VolumeSnapshot::name);
+  if (snapshot == nullptr) return {};
+  return check_snapshot_id(volume.name + "@" + deleted.name(),
+                           format_snapshot_id(volume.id, *snapshot), deleted.expected_id());
+}
+
 }  // namespace
 
 const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
   if (request.has_resize_volume()) return &request.resize_volume().name();
   if (request.has_set_volume_limits()) return &request.set_volume_limits().name();
+  if (request.has_set_volume_labels()) return &request.set_volume_labels().name();
   if (request.has_create_snapshot()) return &request.create_snapshot().volume();
   if (request.has_delete_snapshot()) return &request.delete_snapshot().volume();
   if (request.has_roll_back_volume()) return &request.roll_back_volume().volume();
@@ -117,10 +138,8 @@ Result<> check_ticket(const ClusterState& state, const proto::AdminRequest& requ
   }
   if (const std::string* name = get_changed_volume_name(request)) {
     const auto entry = state.volume_ids.find(*name);
-    if (entry != state.volume_ids.end() && entry->second > VolumeId{ticket.last_volume_id()}) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume '{}' was created after the request began", *name);
-    }
+    if (entry != state.volume_ids.end())
+      return check_identity(*state.volumes.find(entry->second), request);
   }
   return {};
 }

@@ -83,6 +83,23 @@ Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::
   return parent;
 }
 
+std::string format_snapshot_id(VolumeId volume, const proto::VolumeSnapshot& snapshot) {
+  return fmt::format("{}-{:016x}", volume, snapshot.request_id());
+}
+
+std::string get_snapshot_id(const ClusterState& state, const proto::SnapshotReference& reference) {
+  const Volume& volume = *state.volumes.find(VolumeId{reference.volume()});
+  return format_snapshot_id(volume.id, *find_snapshot(volume.get_lineage(), reference.sequence(),
+                                                      &proto::VolumeSnapshot::sequence));
+}
+
+Result<> check_snapshot_id(std::string_view path, std::string_view id,
+                           std::string_view expected_id) {
+  if (expected_id.empty() || id == expected_id) return {};
+  return make_error(ErrorCode::kNameReused, "snapshot '{}' has the id {}, not {}", path, id,
+                    quote_text(expected_id));
+}
+
 std::vector<std::string> list_clones(const ClusterState& state, VolumeId volume,
                                      Sequence sequence) {
   std::vector<std::string> names;
@@ -101,6 +118,7 @@ void describe_lineage(const ClusterState& state, const Volume& volume,
   for (const proto::VolumeSnapshot& snapshot : lineage.snapshots()) {
     proto::SnapshotDescription& described = *description.add_snapshots();
     described.set_name(snapshot.name());
+    described.set_id(format_snapshot_id(volume.id, snapshot));
     described.set_size_bytes(snapshot.size_bytes());
     described.set_creation_time(snapshot.creation_time());
     described.set_is_pending(!is_published(snapshot));

@@ -26,6 +26,14 @@ Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state, std
 // Like resolve_snapshot, but also fails if a further clone would exceed the limit on generations.
 Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::string_view path);
 
+// No two snapshots have the same one.
+std::string format_snapshot_id(VolumeId volume, const proto::VolumeSnapshot& snapshot);
+// `reference` is a result of resolve_snapshot.
+std::string get_snapshot_id(const ClusterState& state, const proto::SnapshotReference& reference);
+// Fails with kNameReused unless `expected_id` is empty or `id`.
+Result<> check_snapshot_id(std::string_view path, std::string_view id,
+                           std::string_view expected_id);
+
 // The names of the clones that still read from the snapshot of `volume` at `sequence`.
 std::vector<std::string> list_clones(const ClusterState& state, VolumeId volume, Sequence sequence);
 

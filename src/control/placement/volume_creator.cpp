@@ -155,10 +155,15 @@ void VolumeCreator::call_when_started(const proto::CreateVolumes& request, Callb
 Result<VolumeCreator::PlannedVolume> VolumeCreator::plan_volume(
     const proto::VolumeSpecification& specification) const {
   PlannedVolume volume{specification};
+  volume.specification.clear_source_snapshot_id();
   if (!specification.parent().empty()) {
     const auto parent = resolve_parent(context_.state, specification.parent());
     RETURN_IF_ERROR(parent);
     volume.parent = *parent;
+    const std::string snapshot_id = get_snapshot_id(context_.state, *parent);
+    RETURN_IF_ERROR(
+        check_snapshot_id(specification.parent(), snapshot_id, specification.source_snapshot_id()));
+    volume.specification.set_source_snapshot_id(snapshot_id);
     volume.specification.clear_parent();
     if (specification.size_bytes() == 0) volume.specification.set_size_bytes(parent->size_bytes());
     if (volume.specification.size_bytes() < parent->size_bytes()) {

@@ -65,6 +65,8 @@ struct Volume {
 
   std::string name;
   std::string preferred_zone;
+  std::vector<std::string> labels;
+  std::string source_snapshot_id;  // Of a clone, also after it has copied its parent.
   uint64_t max_operations_per_second = 0;
   uint64_t max_bytes_per_second = 0;
   uint64_t creation_request_id = 0;

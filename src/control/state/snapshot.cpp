@@ -83,6 +83,8 @@ proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume
   specification.set_name(volume.name);
   specification.set_size_bytes(volume.size_bytes);
   specification.set_preferred_zone(volume.preferred_zone);
+  specification.mutable_labels()->Assign(volume.labels.begin(), volume.labels.end());
+  specification.set_source_snapshot_id(volume.source_snapshot_id);
   specification.mutable_limits()->set_max_operations_per_second(volume.max_operations_per_second);
   specification.mutable_limits()->set_max_bytes_per_second(volume.max_bytes_per_second);
 

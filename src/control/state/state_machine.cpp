@@ -386,6 +386,8 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   volume.size_bytes = specification.size_bytes();
   volume.name = specification.name();
   volume.preferred_zone = specification.preferred_zone();
+  volume.labels.assign(specification.labels().begin(), specification.labels().end());
+  volume.source_snapshot_id = specification.source_snapshot_id();
   volume.max_operations_per_second = specification.limits().max_operations_per_second();
   volume.max_bytes_per_second = specification.limits().max_bytes_per_second();
   volume.creation_request_id = entry.creation_request_id();
@@ -440,6 +442,8 @@ void StateMachine::change_volume(const proto::VolumeChange& change) {
   if (change.has_max_bytes_per_second()) {
     volume->max_bytes_per_second = change.max_bytes_per_second();
   }
+  if (change.has_labels())
+    volume->labels.assign(change.labels().labels().begin(), change.labels().labels().end());
 }
 
 void StateMachine::delete_volume(VolumeId id) {

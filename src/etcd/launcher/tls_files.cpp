@@ -38,8 +38,11 @@ Certificate create_certificate(const char* common_name, EVP_PKEY* key) {
   return certificate;
 }
 
-bool add_extension(X509* certificate, int identifier, const std::string& value) {
-  X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value.c_str());
+bool add_extension(X509* certificate, int identifier, const std::string& value,
+                   X509* issuer = nullptr) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str());
   const bool is_added = extension != nullptr && X509_add_ext(certificate, extension, -1) == 1;
   X509_EXTENSION_free(extension);
   return is_added;
@@ -79,11 +82,12 @@ TlsFiles get_tls_files(const std::string& directory) {
   return {directory + "/authority.crt", directory + "/authority.key"};
 }
 
-Result<> generate_tls_files(const std::string& directory) {
+Result<> generate_tls_files(const std::string& directory, const char* common_name) {
   const Key key = generate_key();
-  const Certificate certificate = create_certificate("Buddy control plane", key.get());
+  const Certificate certificate = create_certificate(common_name, key.get());
   CHECK(add_extension(certificate.get(), NID_basic_constraints, "critical,CA:TRUE") &&
         add_extension(certificate.get(), NID_key_usage, "critical,keyCertSign,digitalSignature") &&
+        add_extension(certificate.get(), NID_subject_key_identifier, "hash") &&
         sign_certificate(certificate.get(), certificate.get(), key.get()));
 
   RETURN_IF_ERROR(create_private_directory(directory));
@@ -93,7 +97,8 @@ Result<> generate_tls_files(const std::string& directory) {
 }
 
 Result<std::string> issue_member_certificate(const TlsFiles& authority,
-                                             const std::vector<std::string>& hosts) {
+                                             const std::vector<std::string>& hosts,
+                                             const char* common_name) {
   Result<std::string> issuer_text = read_private_file(authority.certificate_path);
   if (!issuer_text) return issuer_text;
   Result<std::string> issuer_key_text = read_private_file(authority.key_path);
@@ -108,11 +113,14 @@ Result<std::string> issue_member_certificate(const TlsFiles& authority,
   names.reserve(hosts.size());
   for (const std::string& host : hosts) names.push_back(format_alternative_name(host));
   const Key key = generate_key();
-  const Certificate certificate = create_certificate("Buddy etcd member", key.get());
+  const Certificate certificate = create_certificate(common_name, key.get());
   if (!issuer || !issuer_key ||
       !add_extension(certificate.get(), NID_subject_alt_name,
                      fmt::to_string(fmt::join(names, ","))) ||
       !add_extension(certificate.get(), NID_ext_key_usage, "serverAuth,clientAuth") ||
+      // Strict verifiers, such as that of Python 3.13, require it.
+      !add_extension(certificate.get(), NID_authority_key_identifier, "keyid,issuer",
+                     issuer.get()) ||
       !sign_certificate(certificate.get(), issuer.get(), issuer_key.get())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot issue a certificate for {} from {} and {}", fmt::join(hosts, ", "),

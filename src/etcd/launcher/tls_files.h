@@ -19,10 +19,12 @@ struct TlsFiles {
 TlsFiles get_tls_files(const std::string& directory);
 
 // Creates a certificate authority, readable by its owner only. Never overwrites a file.
-Result<> generate_tls_files(const std::string& directory);
+Result<> generate_tls_files(const std::string& directory,
+                            const char* common_name = "Buddy control plane");
 
 // Returns a new key and its certificate for `hosts`, which are names or IP addresses, as PEM.
 Result<std::string> issue_member_certificate(const TlsFiles& authority,
-                                             const std::vector<std::string>& hosts);
+                                             const std::vector<std::string>& hosts,
+                                             const char* common_name = "Buddy etcd member");
 
 }  // namespace buddy

@@ -43,7 +43,7 @@ void NameWorkload::submit_request() {
   }
   observations.deleted_volumes.emplace(volume->second, name);
   proto::AdminRequest request = make_delete_request(name);
-  request.mutable_delete_volume()->set_expected_volume(to_integer(volume->second));
+  request.set_expected_volume(to_integer(volume->second));
   if (name == kForcedName) return administrator.submit_request(std::move(request));
   reserve_volume(
       cell.get_control_client(), std::move(request),

@@ -1,0 +1,1 @@
+"""Cinder and Nova volume drivers for Buddy. See docs/openstack.md."""

@@ -1,0 +1,170 @@
+"""The Cinder volume driver: volume_driver = buddy_openstack.cinder_driver.BuddyDriver."""
+
+import logging
+from typing import Any, Optional
+
+from cinder import exception  # type: ignore[import]
+from cinder.image import image_utils  # type: ignore[import]
+from cinder.volume import configuration, driver, volume_types, volume_utils  # type: ignore[import]
+from oslo_config import cfg  # type: ignore[import]
+
+from buddy_openstack.backend import Backend, BusyError, VolumeSpecification
+from buddy_openstack.client import ApiClient, ApiError, Json
+
+LOG = logging.getLogger(__name__)
+GIB = 2**30
+COPY_COUNT = 2
+LIMIT_NAMES = {"total_iops_sec": "max_operations_per_second",
+               "total_bytes_sec": "max_bytes_per_second"}
+OPTIONS = [
+    cfg.ListOpt("buddy_api_urls", default=[], help="The URLs of one or more `buddy api` daemons."),
+    cfg.StrOpt("buddy_key_file", default="/etc/cinder/buddy.key",
+               help="A key file with the role orchestrator."),
+    cfg.StrOpt("buddy_ca_file", help="The API's certificate authority, unless the system has it."),
+    cfg.StrOpt("buddy_gateway_name", default="gateway-{host}-1",
+               help="The gateway on a compute host, whose name in Nova replaces {host}."),
+    cfg.StrOpt("buddy_image_gateway",
+               help="The gateway on the host of cinder-volume, through which it copies images."),
+    cfg.StrOpt("buddy_transport", default="nbd", choices=["nbd", "vhost-user"],
+               help="How guests reach the gateway. vhost-user needs shared guest memory."),
+    cfg.IntOpt("buddy_timeout", default=120, min=1,
+               help="Seconds for which a request is repeated, or a deletion waits for clones."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+
+
+def get_limits(volume_type_id: Optional[str]) -> dict[str, int]:
+    """Returns the limits of the type's QoS specification, unless only QEMU is to apply those."""
+    qos = volume_type_id and volume_types.get_volume_type_qos_specs(volume_type_id)["qos_specs"]
+    values = qos["specs"] if qos and qos["consumer"] != "front-end" else {}
+    return {name: int(values.get(key, 0)) for key, name in LIMIT_NAMES.items()}
+
+
+def make_specification(volume: Any) -> VolumeSpecification:
+    if volume.encryption_key_id:
+        raise exception.InvalidVolume(reason="the Buddy driver supports no encrypted volume type")
+    return VolumeSpecification(volume.name, volume.size * GIB, {"project": volume.project_id},
+                               get_limits(volume.volume_type_id))
+
+
+class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
+    VERSION = "0.4.0"
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.configuration.append_config_values(OPTIONS)
+
+    @staticmethod
+    def get_driver_options() -> list[Any]:
+        return OPTIONS
+
+    def do_setup(self, context: Any) -> None:
+        options = self.configuration
+        self._backend = Backend(ApiClient(options.buddy_api_urls, options.buddy_key_file,
+                                          options.buddy_ca_file, options.buddy_timeout))
+
+    def check_for_setup_error(self) -> None:
+        self._backend.get_status()
+
+    def _update_volume_stats(self) -> None:
+        """Cinder calls this once a minute."""
+        space = self._backend.get_status()["servers"]
+        self._stats = {
+            "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "buddy",
+            "vendor_name": "Buddy",
+            "driver_version": self.VERSION,
+            "storage_protocol": "buddy",
+            "total_capacity_gb": space["capacity_bytes"] // COPY_COUNT // GIB,
+            # Buddy applies its own overcommit, so Cinder must add none.
+            "free_capacity_gb": space["free_bytes"] // COPY_COUNT // GIB,
+            "thick_provisioning_support": True,
+            "reserved_percentage": self.configuration.safe_get("reserved_percentage"),
+            "QoS_support": True,
+            "multiattach": False,
+            "online_extend_support": False,
+            "shared_targets": False,
+        }
+        try:
+            self._backend.delete_temporary_snapshots()
+        except ApiError as error:
+            LOG.warning("cannot delete the temporary snapshots of clones: %s", error)
+
+    def create_volume(self, volume: Any) -> None:
+        self._backend.create_volume(make_specification(volume))
+
+    def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
+        self._backend.clone_snapshot(make_specification(volume), snapshot.volume_name,
+                                     snapshot.name)
+
+    def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
+        self._backend.clone_volume(make_specification(volume), src_vref.name)
+
+    def extend_volume(self, volume: Any, new_size: int) -> None:
+        self._backend.update_volume(volume.name, size_bytes=int(new_size) * GIB)
+
+    def retype(self, context: Any, volume: Any, new_type: Any, diff: Json, host: Json) -> bool:
+        if volume_utils.extract_host(host["host"]) != volume_utils.extract_host(volume.host):
+            return False
+        self._backend.update_volume(volume.name, limits=get_limits(new_type["id"]))
+        return True
+
+    def delete_volume(self, volume: Any) -> None:
+        try:
+            self._backend.delete_volume(volume.name)
+        except BusyError as error:
+            raise exception.VolumeIsBusy(volume_name=volume.name) from error
+
+    def create_snapshot(self, snapshot: Any) -> None:
+        self._backend.create_snapshot(snapshot.volume_name, snapshot.name)
+
+    def delete_snapshot(self, snapshot: Any) -> None:
+        try:
+            self._backend.delete_snapshot(snapshot.volume_name, snapshot.name)
+        except BusyError as error:
+            raise exception.SnapshotIsBusy(snapshot_name=snapshot.name) from error
+
+    def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any, image_id: str,
+                             **options: Any) -> None:
+        with self._backend.open_export(volume.name, self._get_image_gateway(), False) as uri:
+            image_utils.fetch_to_raw(context, image_service, image_id, uri,
+                                     self.configuration.volume_dd_blocksize, size=volume.size,
+                                     run_as_root=False)
+
+    def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any,
+                             image_meta: Json) -> None:
+        with image_utils.temporary_file() as path:
+            with self._backend.open_export(volume.name, self._get_image_gateway(), True) as uri:
+                image_utils.convert_image(uri, path, "raw", src_format="raw", run_as_root=False)
+            volume_utils.upload_volume(context, image_service, image_meta, path, volume,
+                                       run_as_root=False)
+
+    def initialize_connection(self, volume: Any, connector: Json) -> Json:
+        host = connector["host"]
+        is_read_only = (connector.get("mode") == "ro" or
+                        volume.admin_metadata.get("readonly") == "True")
+        attachment = self._backend.attach_volume(
+            volume.name, host, self.configuration.buddy_gateway_name.format(host=host),
+            self.configuration.buddy_transport, is_read_only)
+        # Cinder and Nova keep the value of the key "secret" out of their logs.
+        address = attachment.get("uri") or attachment["socket"]
+        return {"driver_volume_type": "buddy",
+                "data": {"transport": self.configuration.buddy_transport,
+                         "secret": address, "volume_id": volume.id, "discard": True}}
+
+    def terminate_connection(self, volume: Any, connector: Optional[Json], **options: Any) -> None:
+        host = connector["host"] if connector else None
+        # Cinder's attachments at one host share one of Buddy's, which ends with the last of them.
+        hosts = [entry.connector.get("host") for entry in volume.volume_attachment
+                 if entry.connector]
+        if host is None or hosts.count(host) <= 1:
+            self._backend.detach_volume(volume.name, host)
+
+    def validate_connector(self, connector: Json) -> None:
+        if not connector.get("host"):
+            raise exception.InvalidConnectorException(missing="host")
+
+    def _get_image_gateway(self) -> str:
+        name: Optional[str] = self.configuration.buddy_image_gateway
+        if not name:
+            raise exception.InvalidConfigurationValue(option="buddy_image_gateway", value=name)
+        return name

@@ -1,0 +1,99 @@
+"""The volume driver for Nova's libvirt driver, which turns a connection into a <disk>."""
+
+import copy
+import hashlib
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qs, unquote, urlsplit
+
+import nova.conf  # type: ignore[import]
+from lxml import etree  # type: ignore[import]
+from nova.virt.libvirt import config, driver  # type: ignore[import]
+from nova.virt.libvirt.volume import volume  # type: ignore[import]
+
+from buddy_openstack.client import Json
+
+VHOST_USER = "vhostuser"
+
+
+def make_nbd_source(uri: str) -> Any:
+    parts = urlsplit(uri)
+    source = etree.Element("source", protocol="nbd", name=unquote(parts.path[1:]))
+    if parts.scheme == "nbd+unix":
+        etree.SubElement(source, "host", transport="unix",
+                         socket=parse_qs(parts.query)["socket"][0])
+    else:
+        etree.SubElement(source, "host", name=parts.hostname, port=str(parts.port))
+    return source
+
+
+def make_vhost_user_source(path: str) -> Any:
+    source = etree.Element("source", type="unix", path=path)
+    etree.SubElement(source, "reconnect", enabled="yes", timeout="1")
+    return source
+
+
+class GuestDisk(config.LibvirtConfigGuestDisk):  # type: ignore[misc]
+    """Adds the <source> elements that Nova can neither write nor read, as it must for a detach."""
+
+    source_protocol: Any
+    source_element: Any = None
+
+    def parse_dom(self, xmldoc: Any) -> None:
+        super().parse_dom(xmldoc)
+        if self.source_type == VHOST_USER or self.source_protocol == "nbd":
+            self.source_element = xmldoc.find("source")
+            self.source_protocol = None
+
+    def format_dom(self) -> Any:
+        disk = super().format_dom()
+        if self.source_element is not None:
+            disk.find("target").addprevious(copy.deepcopy(self.source_element))
+        return disk
+
+
+class BuddyVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
+    def __init__(self, host: Any) -> None:
+        super().__init__(host, is_block_dev=False)
+
+    def connect_volume(self, connection_info: Json, instance: Any) -> None:
+        """For vhost-user, links to the socket from a path that is the same on every host.
+
+        A live migration rewrites only the disks that have a <serial>, which libvirt refuses here.
+        """
+        data = connection_info["data"]
+        if data["transport"] == "nbd":
+            return
+        name = hashlib.sha256(f"{instance.uuid} {data['volume_id']}".encode()).hexdigest()[:32]
+        link = Path(nova.conf.CONF.state_path, "buddy", name)
+        link.parent.mkdir(exist_ok=True)
+        link.unlink(missing_ok=True)
+        link.symlink_to(data["secret"])
+        data["socket_link"] = str(link)
+
+    def disconnect_volume(self, connection_info: Json, instance: Any, force: bool = False) -> None:
+        data = connection_info["data"]
+        link = Path(data.get("socket_link", ""))
+        if link.is_symlink() and str(link.readlink()) == data["secret"]:
+            link.unlink()
+
+    def get_config(self, connection_info: Json, disk_info: Json) -> Any:
+        disk = super().get_config(connection_info, disk_info)
+        data = connection_info["data"]
+        if data["transport"] == "nbd":
+            disk.source_type = "network"
+            disk.source_element = make_nbd_source(data["secret"])
+            return disk
+        # libvirt refuses every other property of such a disk. The gateway enforces read-only.
+        plain = GuestDisk()
+        for name in ("source_device", "driver_name", "driver_format", "target_dev", "target_bus"):
+            setattr(plain, name, getattr(disk, name))
+        plain.source_type = VHOST_USER
+        plain.source_element = make_vhost_user_source(data["socket_link"])
+        return plain
+
+
+def register_driver() -> None:
+    """Nova has no plug-in interface for volume drivers."""
+    driver.VOLUME_DRIVERS["buddy"] = f"{__name__}.{BuddyVolumeDriver.__name__}"
+    config.LibvirtConfigGuestDisk = GuestDisk

@@ -1,0 +1,79 @@
+#include "admin/attachment_requests.h"
+
+#include <cctype>
+
+#include "admin/socket_requests.h"
+#include "attachment/endpoint.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+// A gateway or a leader that has just started needs this long to hear of the other.
+constexpr Duration kGatewayReportTimeout = 2s;
+constexpr Duration kGatewayPollInterval = 50ms;
+
+std::string escape_uri_path(std::string_view path) {
+  std::string escaped;
+  for (const unsigned char byte : path) {
+    const bool is_plain = byte < 0x80 && (std::isalnum(byte) != 0 ||
+                                          std::string_view("/-._~").find(static_cast<char>(byte)) !=
+                                              std::string_view::npos);
+    escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return escaped;
+}
+
+// `address` is a gateway's listen address.
+std::string format_uri(const std::string& address, const std::string& export_name) {
+  const auto path = get_unix_path(address);
+  return path ? fmt::format("nbd+unix:///{}?socket={}", export_name, escape_uri_path(*path))
+              : fmt::format("nbd://{}/{}", address, export_name);
+}
+
+Result<proto::ProcessStatus> find_gateway(AdminClient& client, const std::string& name) {
+  proto::AdminRequest request;
+  request.mutable_find_gateway()->set_name(name);
+  for (Duration waited{};; waited += kGatewayPollInterval) {
+    const auto reply = client.call(request);
+    if (reply || reply.error().code != ErrorCode::kNotFound || waited >= kGatewayReportTimeout) {
+      return reply.map([](const proto::AdminReply& found) { return found.gateway(); });
+    }
+    client.pause(kGatewayPollInterval);
+  }
+}
+
+}  // namespace
+
+Result<AttachedExport> attach_volume(AdminClient& client, const std::string& volume_name,
+                                     proto::AttachmentChange::Attach request, Transport transport) {
+  const Result<proto::VolumeDescription> volume = client.show_volume(volume_name);
+  RETURN_IF_ERROR(volume);
+  client.expect_volume(VolumeId{volume->id()});
+  const Result<proto::ProcessStatus> gateway = find_gateway(client, request.gateway());
+  RETURN_IF_ERROR(gateway);
+  request.set_gateway(gateway->name());
+  proto::AttachmentChange change;
+  *change.mutable_attach() = std::move(request);
+  const auto result = change_attachments(client, volume_name, change);
+  RETURN_IF_ERROR(result);
+  const std::string export_name =
+      format_endpoint({volume_name, VolumeId{volume->id()}, result->attachment().token()});
+  const Result<std::string> address = transport == Transport::kNbd
+                                          ? format_uri(gateway->address(), export_name)
+                                          : open_socket(client, gateway->name(), export_name);
+  if (!address) return tl::unexpected(address.error());
+  return AttachedExport{result->attachment(), *gateway, export_name, *address};
+}
+
+Result<proto::AttachmentResult> change_attachments(AdminClient& client,
+                                                   const std::string& volume_name,
+                                                   const proto::AttachmentChange& change) {
+  Result<proto::AttachmentResult> result = client.change_attachments(volume_name, change);
+  const bool may_end_attachment = change.has_detach() || change.has_detach_gateway() ||
+                                  !change.attach().replaced_name().empty();
+  if (result && may_end_attachment) remove_ended_sockets(client, volume_name);
+  return result;
+}
+
+}  // namespace buddy

@@ -1,0 +1,246 @@
+#include "api/https_server.h"
+
+#include <list>
+#include <thread>
+#include <utility>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using Tcp = asio::ip::tcp;
+using TlsStream = beast::ssl_stream<beast::tcp_stream>;
+using Parser = http::request_parser<http::string_body>;
+
+constexpr size_t kMaxHeaderBytes = 8 * kKiB;
+constexpr size_t kMaxBodyBytes = 64 * kKiB;
+constexpr size_t kMaxConnectionCount = 1024;
+// For each of the TLS handshake, a request's body and a response.
+constexpr Duration kTransferTimeout = 10s;
+// Until the end of a request's header.
+constexpr Duration kIdleTimeout = 60s;
+// Closing a socket with unread input sends a reset, which can overtake the last response.
+constexpr Duration kLingerTimeout = 1s;
+constexpr Duration kAcceptRetryDelay = 50ms;
+
+constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
+
+// Empty if `error` has ended the connection.
+std::optional<HttpsResponse> make_parse_refusal(const beast::error_code& error) {
+  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
+    return make_error_response(431, "too_large",
+                               fmt::format("the header exceeds {} bytes", kMaxHeaderBytes));
+  }
+  if (error == http::error::body_limit) {
+    return make_error_response(413, "too_large",
+                               fmt::format("the body exceeds {} bytes", kMaxBodyBytes));
+  }
+  const beast::error_code end = http::error::end_of_stream;
+  if (error == end || error.category() != end.category()) return std::nullopt;
+  return make_error_response(400, "invalid_argument", "malformed request: " + error.message());
+}
+
+http::response<http::string_body> encode_response(HttpsResponse content, bool is_kept_alive) {
+  http::response<http::string_body> response;
+  response.result(content.status);
+  response.set(http::field::cache_control, "no-store");
+  if (content.status == 401) response.set(http::field::www_authenticate, "Bearer");
+  if (content.status == 429 || content.status == 503) response.set(http::field::retry_after, "1");
+  response.keep_alive(is_kept_alive);
+  if (content.body.empty()) return response;
+  response.set(http::field::content_type, "application/json");
+  response.body() = std::move(content.body);
+  response.prepare_payload();
+  return response;
+}
+
+class BeastServer final : public HttpsServer {
+ public:
+  explicit BeastServer(Handler handler) : handler_(std::move(handler)) {}
+  ~BeastServer() override {
+    if (thread_.joinable()) shut_down({});
+  }
+
+  // Both throw boost::system::system_error.
+  void load_certificate(const HttpsServerOptions& options) {
+    SSL_CTX_set_min_proto_version(tls_.native_handle(), TLS1_2_VERSION);
+    // A handshake with P-384 takes about 7 ms in OpenSSL 3.0, against 1 ms with these.
+    SSL_CTX_set1_groups_list(tls_.native_handle(), "X25519:P-256");
+    tls_.use_certificate_chain_file(options.certificate_path);
+    tls_.use_private_key_file(options.private_key_path, asio::ssl::context::pem);
+  }
+  void listen(const HostAndPort& address) {
+    const auto endpoints = Tcp::resolver(context_).resolve(
+        address.host, std::to_string(address.port), Tcp::resolver::passive);
+    acceptor_ = Tcp::acceptor(context_, endpoints.begin()->endpoint());
+  }
+
+  void start_serving() override {
+    asio::co_spawn(context_, accept_connections(), asio::detached);
+    thread_ = std::jthread([this] {
+      context_.run();
+      if (on_stopped_) on_stopped_();
+    });
+  }
+
+  void shut_down(std::function<void()> on_stopped) override {
+    asio::post(context_, [this, on_stopped = std::move(on_stopped)] {
+      on_stopped_ = on_stopped;
+      acceptor_.close();
+      for (TlsStream& stream : waiting_streams_) get_lowest_layer(stream).close();
+    });
+  }
+
+ private:
+  using StreamList = std::list<TlsStream>;
+
+  asio::awaitable<void> accept_connections() {
+    while (acceptor_.is_open()) {
+      auto [error, socket] = co_await acceptor_.async_accept(kAwait);
+      if (error) {
+        asio::steady_timer timer(context_, kAcceptRetryDelay);
+        co_await timer.async_wait(kAwait);
+      } else if (acceptor_.is_open() && try_reserve_connection()) {
+        const auto stream =
+            waiting_streams_.emplace(waiting_streams_.end(), std::move(socket), tls_);
+        asio::co_spawn(context_, serve_connection(stream), asio::detached);
+      }
+    }
+  }
+
+  // At the limit, the connection that has waited longest yields, so idle ones keep nobody out.
+  bool try_reserve_connection() {
+    if (waiting_streams_.size() + busy_streams_.size() < kMaxConnectionCount) return true;
+    for (TlsStream& stream : waiting_streams_) {
+      if (!get_lowest_layer(stream).socket().is_open()) continue;
+      get_lowest_layer(stream).close();
+      return true;
+    }
+    return false;
+  }
+
+  asio::awaitable<void> serve_connection(StreamList::iterator stream) {
+    beast::tcp_stream& connection = get_lowest_layer(*stream);
+    beast::error_code error;
+    connection.socket().set_option(Tcp::no_delay(true), error);
+    const std::string peer_host = connection.socket().remote_endpoint(error).address().to_string();
+    connection.expires_after(kTransferTimeout);
+    std::tie(error) = co_await stream->async_handshake(asio::ssl::stream_base::server, kAwait);
+    beast::flat_buffer input(kMaxHeaderBytes + kMaxBodyBytes);
+    for (bool is_open = !error; is_open && acceptor_.is_open();)
+      is_open = co_await serve_request(stream, input, peer_host);
+
+    connection.socket().shutdown(Tcp::socket::shutdown_send, error);
+    connection.expires_after(kLingerTimeout);
+    input.clear();
+    while (!error && acceptor_.is_open()) {
+      std::tie(error, std::ignore) =
+          co_await connection.async_read_some(input.prepare(kMaxHeaderBytes), kAwait);
+    }
+    waiting_streams_.erase(stream);
+  }
+
+  // Returns whether the connection can carry another request.
+  asio::awaitable<bool> serve_request(StreamList::iterator stream, beast::flat_buffer& input,
+                                      const std::string& peer_host) {
+    Parser parser;
+    const beast::error_code error = co_await read_request(*stream, input, parser);
+    std::optional<HttpsResponse> content = make_parse_refusal(error);
+    if (error && !content) co_return false;
+
+    busy_streams_.splice(busy_streams_.end(), waiting_streams_, stream);
+    auto& message = parser.get();
+    if (!error) {
+      const HttpsRequest request{
+          std::string(message.method_string()), std::string(message.target()),
+          std::string(message[http::field::authorization]), std::move(message.body()), peer_host};
+      content = co_await run_handler(request);
+    }
+    auto response = encode_response(std::move(content).value_or(HttpsResponse()),
+                                    !error && message.keep_alive() && acceptor_.is_open());
+    if (message.method() == http::verb::head) response.body().clear();
+    waiting_streams_.splice(waiting_streams_.end(), busy_streams_, stream);
+    get_lowest_layer(*stream).expires_after(kTransferTimeout);
+    const auto [write_error, size_bytes] = co_await http::async_write(*stream, response, kAwait);
+    co_return !write_error && response.keep_alive();
+  }
+
+  static asio::awaitable<beast::error_code> read_request(TlsStream& stream,
+                                                         beast::flat_buffer& input,
+                                                         Parser& parser) {
+    parser.header_limit(kMaxHeaderBytes);
+    parser.body_limit(kMaxBodyBytes);
+    get_lowest_layer(stream).expires_after(kIdleTimeout);
+    auto [error, size_bytes] = co_await http::async_read_header(stream, input, parser, kAwait);
+    if (error || parser.is_done()) co_return error;
+    get_lowest_layer(stream).expires_after(kTransferTimeout);
+    if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+      http::response<http::string_body> permission;
+      permission.result(http::status::continue_);
+      co_await http::async_write(stream, permission, kAwait);
+    }
+    std::tie(error, size_bytes) = co_await http::async_read(stream, input, parser, kAwait);
+    co_return error;
+  }
+
+  asio::awaitable<HttpsResponse> run_handler(const HttpsRequest& request) {
+    HttpsResponse response;
+    asio::steady_timer completion(context_, asio::steady_timer::time_point::max());
+    std::jthread worker;
+    try {
+      worker = std::jthread([&] {
+        response = handler_(request);
+        asio::post(context_, [&] { completion.cancel(); });
+      });
+    } catch (const std::system_error& error) {
+      co_return make_error_response(
+          {ErrorCode::kUnavailable, fmt::format("cannot start a thread: {}", error.what())});
+    }
+    co_await completion.async_wait(kAwait);
+    co_return response;
+  }
+
+  const Handler handler_;
+  std::function<void()> on_stopped_;
+  asio::ssl::context tls_{asio::ssl::context::tls_server};
+  asio::io_context context_{1};
+  Tcp::acceptor acceptor_{context_};
+  StreamList waiting_streams_;  // For their clients. The longest wait comes first.
+  StreamList busy_streams_;     // Their handlers are running.
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpsServer>> open_https_server(const HttpsServerOptions& options,
+                                                       HttpsServer::Handler handler) {
+  const Result<HostAndPort> address = parse_host_and_port(options.listen_address);
+  RETURN_IF_ERROR(address);
+  auto server = std::make_unique<BeastServer>(std::move(handler));
+  std::string operation = fmt::format("load the certificate {} with the private key {}",
+                                      options.certificate_path, options.private_key_path);
+  try {
+    server->load_certificate(options);
+    operation = "listen on " + options.listen_address;
+    server->listen(*address);
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kFailedPrecondition, "cannot {}: {}", operation,
+                      error.code().message());
+  }
+  return server;
+}
+
+}  // namespace buddy

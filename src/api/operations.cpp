@@ -1,0 +1,44 @@
+#include "api/operations.h"
+
+#include <absl/strings/numbers.h>
+
+#include "rpc/validation.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kScanWaitTimeout = 10s;
+constexpr Duration kDuplicateTimeout = 3s;
+constexpr Duration kDuplicatePollInterval = 20ms;
+
+}  // namespace
+
+Result<proto::AdminReply> ApiCall::scan_cluster(const proto::AdminRequest& request) const {
+  const std::unique_lock lock(scan_mutex, kScanWaitTimeout);
+  if (!lock) return make_error(ErrorCode::kUnavailable, "too many lists are being read");
+  return client.call_available_cells(request);
+}
+
+Result<> ApiCall::expect_volume(const std::string& text) const {
+  uint64_t id = 0;
+  if (!absl::SimpleAtoi(text, &id) || id == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not the id of a volume",
+                      quote_text(text));
+  }
+  client.expect_volume(VolumeId{id});
+  return {};
+}
+
+Result<ApiReply> wait_for_duplicate(const ApiCall& call,
+                                    const std::function<Result<ApiReply>()>& attempt) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kDuplicateTimeout;
+  for (;; call.client.pause(kDuplicatePollInterval)) {
+    Result<ApiReply> reply = attempt();
+    if (reply || reply.error().code != ErrorCode::kUnavailable ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return reply;
+    }
+  }
+}
+
+}  // namespace buddy
