@@ -39,6 +39,8 @@ def run_holders(testbed):
                 yield gateway, volumes, [*guests, client]
             finally:
                 stop_recorders([client])
+        # The first guest's attachment ends only when the gateway has reported its exit.
+        testbed.cluster.wait_for_roles(volumes[0])
 
 
 def toggle_load(holders):
