@@ -46,7 +46,12 @@ def test_every_daemon_serves_valid_metrics_that_the_alerts_use(create_cluster):
         text = "".join(fetch_text(group["targets"][0], "/metrics") for group in groups[3:6])
         return 'buddy_cluster_finding{code="gateways_down"} 2\n' in text and text
 
+    def fetch_round_trips():
+        text = fetch_text(groups[6]["targets"][0], "/metrics")
+        return re.search(r"^buddy_server_segments_total\S* [1-9]", text, re.MULTILINE) and text
+
     text += wait_until(fetch_findings, "the absent gateway is a finding")
+    text += wait_until(fetch_round_trips, "a server has measured its links")
     used_names = set(re.findall(r"buddy_\w+", (ALERTS / "alerts.yml").read_text()))
     assert used_names <= set(re.findall(r"^buddy_\w+", text, re.MULTILINE))
 

@@ -17,7 +17,7 @@ groups:
       - alert: BuddyClusterWarning
         expr: >
           max by (cell, code) (buddy_cluster_finding{
-            code!~"volumes_degraded|volumes_moving|recopy_paused|space_low|blocks_damaged"}) == 2
+            code!~"volumes_degraded|volumes_moving|recopy_paused|space_low|blocks_damaged|servers_suspect"}) == 2
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -82,6 +82,39 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is slow (2), full (3) or failed (4): {{ $value }}."
+
+      - alert: BuddyServerSuspect
+        expr: max by (cell, instance) (buddy_server_is_suspect) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers; `buddy status` has the measurement."
+
+      # These three also see what is no outlier, such as a fault of a whole rack.
+      - alert: BuddyDiskLatencyHigh
+        expr: >
+          sum by (cell, instance, operation) (rate(buddy_server_disk_latency_seconds_total[5m]))
+          / sum by (cell, instance, operation) (rate(buddy_server_disk_operations_total[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk {{ $labels.operation }} takes {{ $value | humanizeDuration }} on {{ $labels.instance }}."
+
+      - alert: BuddyRoundTripHigh
+        expr: max by (cell, instance) (buddy_server_round_trip_seconds{link="median"}) > 0.005
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A round trip from {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+
+      - alert: BuddyRetransmissionsHigh
+        expr: >
+          sum by (cell, instance) (rate(buddy_server_retransmissions_total[5m]))
+          / sum by (cell, instance) (rate(buddy_server_segments_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} retransmits {{ $value | humanizePercentage }} of its segments."
 
       - alert: BuddyDamagedBlocks
         expr: max by (cell) (buddy_fleet_damaged_blocks) > 0

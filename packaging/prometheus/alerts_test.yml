@@ -112,3 +112,40 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, code: etcd_error}
             exp_annotations: {summary: "`buddy status` reports etcd_error."}
+
+  - name: A slow server alerts by name, and its healthy peer does not
+    interval: 1m
+    input_series:
+      - {series: 'buddy_server_is_suspect{instance="s1",loop="0"}', values: 1x20}
+      - {series: 'buddy_server_is_suspect{instance="s2",loop="0"}', values: 0x20}
+      - {series: 'buddy_server_disk_operations_total{instance="s1",operation="write"}', values: 0+100x20}
+      - {series: 'buddy_server_disk_latency_seconds_total{instance="s1",operation="write"}', values: 0+5x20}
+      - {series: 'buddy_server_disk_operations_total{instance="s2",operation="write"}', values: 0+100x20}
+      - {series: 'buddy_server_disk_latency_seconds_total{instance="s2",operation="write"}', values: 0+0.1x20}
+      - {series: 'buddy_server_round_trip_seconds{instance="s1",link="median"}', values: 0.012x20}
+      - {series: 'buddy_server_round_trip_seconds{instance="s2",link="slowest"}', values: 0.012x20}
+      - {series: 'buddy_server_segments_total{instance="s1"}', values: 0+1000x20}
+      - {series: 'buddy_server_retransmissions_total{instance="s1"}', values: 0+30x20}
+      - {series: 'buddy_server_segments_total{instance="s2"}', values: 0+1000x20}
+      - {series: 'buddy_server_retransmissions_total{instance="s2"}', values: 0+2x20}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: BuddyServerSuspect
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1}
+            exp_annotations: {summary: "s1 is much slower than its peers; `buddy status` has the measurement."}
+      - eval_time: 15m
+        alertname: BuddyDiskLatencyHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1, operation: write}
+            exp_annotations: {summary: "A disk write takes 50ms on s1."}
+      - eval_time: 15m
+        alertname: BuddyRoundTripHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1}
+            exp_annotations: {summary: "A round trip from s1 takes 12ms."}
+      - eval_time: 15m
+        alertname: BuddyRetransmissionsHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1}
+            exp_annotations: {summary: "s1 retransmits 3% of its segments."}

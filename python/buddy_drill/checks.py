@@ -179,14 +179,18 @@ def measure_latency(measurements: Measurements) -> Iterator[Figure]:
     run, bench, reference = measurements.run, measurements.bench, measurements.reference
     period = "after the heal" if run.heal_time is not None else "worst window"
     start = run.heal_time if run.heal_time is not None else WARM_UP_SECONDS
+    end = math.inf
+    if run.p99_period:
+        start, end = run.p99_period
+        period = f"from {start:g} s to {end:g} s"
     baseline_end = (run.fault_time or 0) - FAULT_TIME_MARGIN_SECONDS
     for group, name in enumerate(GROUPS):
-        p99 = find_worst_p99_ms(bench, group, start, math.inf)
+        p99 = find_worst_p99_ms(bench, group, start, end)
         if p99 == 0:
             continue
         # Without a list of affected volumes, all of them count as unaffected before the fault.
         baselines = (
-            find_worst_p99_ms(reference, index, start, math.inf)
+            find_worst_p99_ms(reference, index, start, end)
             if reference
             else find_worst_p99_ms(bench, index, WARM_UP_SECONDS, baseline_end)
             for index in (group, 0)
@@ -207,6 +211,8 @@ def measure_congestion(measurements: Measurements) -> Iterator[Figure]:
         start = 0 if run.heal_time is None else run.heal_time + DETECTION_SECONDS
         count = sum(time > start for time in run.suspicion_times)
         yield Figure("false_suspicions", "False suspicions after the heal", count)
+    if (names := run.false_outliers) is not None:
+        yield Figure("false_outliers", "Servers wrongly found slow", len(names), "", names)
     if run.dropped_packets is not None:
         yield Figure("dropped_packets", "Queue overflows after the last event", run.dropped_packets)
     if (unmarked_count := run.unmarked_fill_packets) is not None:

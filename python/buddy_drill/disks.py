@@ -50,15 +50,24 @@ class ThrottledDisks:
 
     def throttle_process(self, name: str, pid: int) -> None:
         directory = self._cgroup_directory / name
-        directory.mkdir(exist_ok=True)
-        limits = {"iops": self._table.operations_per_second, "bps": self._table.bytes_per_second}
+        if not directory.exists():
+            directory.mkdir()
+            self.set_limits(name)
+        with contextlib.suppress(ProcessLookupError):
+            (directory / "cgroup.procs").write_text(str(pid))
+
+    def set_limits(self, name: str, operations_per_second: int = 0) -> None:
+        """With operations_per_second of 0, the server `name` gets the limits of the table."""
+        directory = self._cgroup_directory / name
+        limits = {
+            "iops": operations_per_second or self._table.operations_per_second,
+            "bps": self._table.bytes_per_second,
+        }
         for unit, limit in limits.items():
-            for direction in ("read", "write") if limit else ():
+            for direction in ("read", "write"):
                 if VERSION_1_ROOT.is_dir():
                     path = directory / f"blkio.throttle.{direction}_{unit}_device"
                     path.write_text(f"{self._device} {limit}")
                 else:
                     path = directory / "io.max"
-                    path.write_text(f"{self._device} {direction[0]}{unit}={limit}")
-        with contextlib.suppress(ProcessLookupError):
-            (directory / "cgroup.procs").write_text(str(pid))
+                    path.write_text(f"{self._device} {direction[0]}{unit}={limit or 'max'}")

@@ -9,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 
 from .commands import Document, DrillError
+from .disks import ThrottledDisks
 from .local_cluster import LocalCluster
 from .network import Partition
-from .scenario import Event, Scenario
+from .scenario import GRAY_ACTIONS, Event, Scenario
 from .topology import Process, TargetSelector
 
 # Selects the controllers that lead their cells when the step runs.
@@ -37,7 +38,7 @@ class Step:
         return {target.name for target in self.targets if target.role == "server"}
 
     def is_unplanned(self) -> bool:
-        return self.event.action not in ("terminate", "command")
+        return self.event.action not in ("terminate", "command", *GRAY_ACTIONS)
 
 
 def plan_steps(scenario: Scenario, selector: TargetSelector) -> list[Step]:
@@ -68,8 +69,11 @@ def get_outage_period(steps: list[Step]) -> tuple[float, float]:
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, start_time: float) -> None:
+    def __init__(
+        self, cluster: LocalCluster, disks: ThrottledDisks | None, start_time: float
+    ) -> None:
         self._cluster = cluster
+        self._disks = disks
         self._start_time = start_time
         self._cancellation = threading.Event()
         # What was done and when, for the report.
@@ -106,6 +110,12 @@ class FaultInjector:
             for name in [target.name for target in targets if target.role == "server"] or [""]:
                 cluster.admin.run_command(*shlex.split(event.command.replace("{target}", name)))
             return lambda: None
+        if event.action == "drop":
+            hosts = {target.host for target in targets}
+            return Partition(hosts, event.direction, event.percent).heal
+        if event.action == "throttle":
+            self._limit_disks(targets, event.operations_per_second)
+            return lambda: self._limit_disks(targets, 0)
         partition = None
         # A machine without power does not reset its connections, as the kernel does after a kill.
         if event.action in ("partition", "power-off"):
@@ -128,6 +138,12 @@ class FaultInjector:
                 cluster.start_processes(daemons)
 
         return undo
+
+    def _limit_disks(self, targets: list[Process], operations_per_second: int) -> None:
+        assert self._disks is not None
+        for target in targets:
+            if target.role == "server":
+                self._disks.set_limits(target.name, operations_per_second)
 
     def _wait_until(self, offset_seconds: float) -> bool:
         """Returns False if the run was cancelled."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable
@@ -16,6 +17,7 @@ from .topology import Process
 OUTSIDE_CLIENT = Process("client", "client", zone="", host="10.0.0.10")
 EXIT_TIMEOUT_SECONDS = 30
 CONTROL_NICENESS = -10
+OUTLIER_PATTERN = re.compile(r" outlier_state_changed server=(\S+)")
 
 
 def is_running(pid: int) -> bool:
@@ -124,6 +126,14 @@ class LocalCluster:
             for line in path.read_text(errors="replace").splitlines()
             if " peer_unreachable " in line
         )
+
+    def list_outlier_names(self) -> set[str]:
+        """Returns the servers that a leader has found much slower than their peers."""
+        return {
+            name
+            for path in (self.directory / "logs").iterdir()
+            for name in OUTLIER_PATTERN.findall(path.read_text(errors="replace"))
+        }
 
     def apply_control_priority(self, pid: int) -> None:
         """Stands in for the dedicated cores of a control-plane or client machine."""

@@ -228,6 +228,8 @@ class RunDescription:
     exempt_periods: list[Document] = field(default_factory=list)
     crashed_processes: list[str] | None = None
     suspicion_times: list[float] | None = None
+    false_outliers: list[str] | None = None
+    p99_period: list[float] = field(default_factory=list)
     dropped_packets: int | None = None
     unmarked_fill_packets: int | None = None
 

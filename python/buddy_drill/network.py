@@ -179,14 +179,15 @@ def count_unmarked_fill_packets() -> int:
 
 
 class Partition:
-    """Silently drops the packets between `hosts` and all other hosts, until it is healed."""
+    """Silently drops `percent` of the packets between `hosts` and all others, until it heals."""
 
     _numbers = itertools.count(1)
 
-    def __init__(self, hosts: set[str], direction: str) -> None:
+    def __init__(self, hosts: set[str], direction: str, percent: int = 100) -> None:
         self._table = f"table ip partition{next(self._numbers)}"
-        inbound_rule = "ip saddr != @hosts ip daddr @hosts drop"
-        outbound_rule = "ip saddr @hosts ip daddr != @hosts drop"
+        verdict = "drop" if percent == 100 else f"numgen random mod 100 < {percent} drop"
+        inbound_rule = f"ip saddr != @hosts ip daddr @hosts {verdict}"
+        outbound_rule = f"ip saddr @hosts ip daddr != @hosts {verdict}"
         ruleset = f"""{self._table} {{
             set hosts {{ type ipv4_addr; elements = {{ {", ".join(hosts)} }} }}
             chain forward {{

@@ -20,7 +20,7 @@ from .faults import FaultInjector, Step, get_outage_period, plan_steps
 from .local_cluster import OUTSIDE_CLIENT, LocalCluster
 from .measurements import DETECTION_SECONDS, read_samples
 from .samplers import LinkSampler, is_healthy, read_status, read_unhealthy_volumes, record_samples
-from .scenario import DisksTable, Scenario
+from .scenario import GRAY_ACTIONS, DisksTable, Scenario
 from .stall_conditions import (
     ExemptPeriod,
     HealthSample,
@@ -61,7 +61,8 @@ class DrillRunner:
         self._core_count = len(os.sched_getaffinity(0))
         self._output_directory = output_directory
         self._disks = None
-        if scenario.disks != DisksTable():
+        has_throttle = any(event.action == "throttle" for event in scenario.events)
+        if scenario.disks != DisksTable() or has_throttle:
             self._disks = ThrottledDisks(scenario.disks, work_directory)
         elif scenario.cluster.tmpfs:
             mount_tmpfs(work_directory)
@@ -124,7 +125,7 @@ class DrillRunner:
             benches = self._start_benches(steps, placement, hold_down_seconds)
         print(f"Sending {scenario.load.rate:g} requests/s for {scenario.load.duration:g} s")
         start_time = time.time() + START_DELAY_SECONDS
-        injector = FaultInjector(self._cluster, start_time)
+        injector = FaultInjector(self._cluster, self._disks, start_time)
         with self._record_cluster_samples(steps, start_time):
             for bench in benches:
                 print(start_time, file=bench.stdin, flush=True)
@@ -143,6 +144,9 @@ class DrillRunner:
 
         fault_time, heal_time = get_outage_period(steps) if steps else (None, None)
         periods = self._find_exempt_periods(placement, steps, start_time)
+        slowed_names = [
+            step.get_server_names() for step in steps if step.event.action in GRAY_ACTIONS
+        ]
         description = {
             "environment": f"{scenario.cluster.servers} servers on one machine with"
             f" {self._core_count} cores, data on {' on '.join(reversed(self._file_systems))}",
@@ -153,6 +157,8 @@ class DrillRunner:
             "exempt_volumes": sorted({name for period in periods for name in period.volumes}),
             "exempt_periods": [vars(period) for period in periods],
             "suspicion_times": [item - start_time for item in self._cluster.list_suspicion_times()],
+            "false_outliers": sorted(self._cluster.list_outlier_names().difference(*slowed_names)),
+            "p99_period": scenario.load.p99_period,
             "dropped_packets": drop_count,
             "unmarked_fill_packets": network.count_unmarked_fill_packets(),
             "crashed_processes": self._cluster.find_crashed_names(),

@@ -14,7 +14,9 @@ Table = TypeVar("Table")
 # A number, True for a limit that the check computes, or False for no limit.
 Thresholds = dict[str, float | bool]
 
-ACTIONS = ("partition", "pause", "kill", "power-off", "wipe", "terminate", "command")
+# These leave their targets working.
+GRAY_ACTIONS = ("drop", "throttle")
+ACTIONS = ("partition", "pause", "kill", "power-off", "wipe", "terminate", "command", *GRAY_ACTIONS)
 DIRECTIONS = ("both", "inbound", "outbound")
 MAX_EXTENSION_DEPTH = 8
 DEFAULT_LIMITS: Thresholds = {"stall_seconds": 5, "resume_seconds": 5, "budget_percent": 100}
@@ -23,6 +25,7 @@ DEFAULT_GOALS: Thresholds = {
     "stall_p99_seconds": 1,
     "failover_seconds": False,
     "false_suspicions": 0,
+    "false_outliers": 0,
     "dropped_packets": False,
     "unmarked_fill_packets": False,
     "write_p99_ms": 5,
@@ -67,6 +70,8 @@ class LoadTable:
     arguments: list[str] = field(default_factory=list)
     # How long after the load the volumes may take to become healthy.
     heal_timeout: float = 60
+    # The start and the end of the period whose write p99 is judged, instead of the heal's.
+    p99_period: list[float] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -101,6 +106,9 @@ class Event:
     duration: float = 0
     direction: str = "both"
     command: str = ""
+    # For "drop": the share of the packets. For "throttle": the disk's limit.
+    percent: int = 0
+    operations_per_second: int = 0
     repeat: int = 1
     one_by_one: bool = False
     period: float = 0
@@ -168,6 +176,12 @@ def validate_event(event: Event) -> None:
         raise DrillError(f"{prefix} has direction {event.direction!r}, expected {DIRECTIONS}")
     if (event.action == "command") != bool(event.command):
         raise DrillError(f'{prefix} needs both action = "command" and a command, or neither')
+    if (event.action == "drop") != (0 < event.percent < 100):
+        raise DrillError(f'{prefix} needs both action = "drop" and a percent of 1-99, or neither')
+    if (event.action == "throttle") != bool(event.operations_per_second):
+        raise DrillError(
+            f'{prefix} needs both action = "throttle" and operations_per_second, or neither'
+        )
     if event.action != "command" and not event.targets:
         raise DrillError(f"{prefix} has no targets")
     if (event.repeat > 1 or event.one_by_one) and event.period <= event.duration:
@@ -229,6 +243,8 @@ def load_scenario(path: Path, overrides: list[str]) -> Scenario:
             apply_override(document, override)
         scenario = convert_table(document, Scenario, "")
         validate_links(scenario.links)
+        if len(scenario.load.p99_period) not in (0, 2):
+            raise DrillError(f"load.p99_period is {scenario.load.p99_period}, expected two times")
         for event in scenario.events:
             validate_event(event)
     except (OSError, UnicodeError, tomllib.TOMLDecodeError, DrillError) as error:

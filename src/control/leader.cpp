@@ -41,8 +41,8 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
                      cells_.get()),
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
-      query_sources_{context_,  registrar_, confirmer_,    traffic_,    volume_statistics_,
-                     gateways_, planner_,   log_verifier_, cells_.get()},
+      query_sources_{context_,  registrar_, confirmer_, traffic_,      volume_statistics_,
+                     gateways_, planner_,   outliers_,  log_verifier_, cells_.get()},
       queries_(sources, &query_sources_),
       admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_,
              imports_.get()),
@@ -86,6 +86,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time());
   if (message.has_statistics()) {
     volume_statistics_.add_reports(*sender, message, context_.runtime.get_time());
+    outliers_.add_report(*sender, message.statistics());
     traffic_.add_report(*sender, message.statistics(), context_.runtime.get_time());
   }
 }
@@ -223,6 +224,7 @@ void Leader::handle_session_change(const Disk& disk) {
   verifier_.handle_session_change(disk);
   sent_settings_.resize(context_.state.disks.size());
   sent_settings_[disk.index].clear();
+  if (sessions_.has_session(disk)) outliers_.handle_new_session(disk);
   send_settings(disk);
   planner_.on_disk_changed(disk.id);
   if (!sessions_.has_session(disk)) return;
@@ -249,6 +251,7 @@ void Leader::send_settings(const Disk& disk) {
   settings.set_is_recopy_paused(std::ranges::min(get_budgets(cluster_settings)) == 0);
   settings.set_cluster_version(context_.state.cluster_version);
   settings.set_server_wait_seconds(cluster_settings.server_wait_seconds());
+  outliers_.complete_settings(disk, settings);
   const std::string bytes = settings.SerializeAsString();
   if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;
   for (const DiskId partner : partners) sessions_.add_address(disk, partner);

@@ -7,6 +7,7 @@
 #include "control/cells/import_service.h"
 #include "control/membership/copy_verifier.h"
 #include "control/membership/damage_recorder.h"
+#include "control/outliers/outlier_service.h"
 #include "control/recovery/copy_operations.h"
 #include "control/restore/volume_confirmer.h"
 #include "control/routing/route_service.h"
@@ -33,7 +34,10 @@ class Leader {
   void handle_state_changes(const StateChanges& changes);
   void handle_disk_change(DiskId disk);
   void handle_overdue_heartbeat(DiskId disk);
-  void collect_metrics(MetricList& metrics) const { planner_.collect_metrics(metrics); }
+  void collect_metrics(MetricList& metrics) const {
+    planner_.collect_metrics(metrics);
+    outliers_.collect_metrics(metrics);
+  }
 
  private:
   // Null in a cluster of one cell.
@@ -70,6 +74,7 @@ class Leader {
   RecoveryPlanner& planner_;
   const std::unique_ptr<ImportService> imports_ =
       cells_ ? std::make_unique<ImportService>(context_, sessions_, creator_, planner_) : nullptr;
+  OutlierService outliers_{context_, planner_, [this](const Disk& disk) { send_settings(disk); }};
   QueryService::LeaderSources query_sources_;
   QueryService queries_;
   AdminService admin_;

@@ -109,6 +109,10 @@ class StreamChannel final : public Channel {
     return stream_ ? stream_->measure_traffic() : final_traffic_;
   }
 
+  std::optional<SegmentCounts> count_segments() const override {
+    return stream_ ? std::optional(stream_->count_segments()) : std::nullopt;
+  }
+
   void set_low_priority() override {
     if (stream_) stream_->set_low_priority();
   }

@@ -109,6 +109,8 @@ class Channel {
   virtual void set_low_priority() = 0;
   // See Stream::measure_traffic. Once the channel is closed, returns the final values.
   virtual std::optional<StreamTraffic> measure_traffic() const = 0;
+  // See Stream::count_segments. Empty once the channel is closed.
+  virtual std::optional<SegmentCounts> count_segments() const = 0;
   virtual void set_receive_paused(bool is_paused) = 0;
 };
 

@@ -27,6 +27,9 @@ inline constexpr Duration kFirstReportDelay = 3s;
 inline constexpr Duration kReportInterval = 4s;
 inline constexpr Duration kFullReportInterval = 1min;
 
+// The time that a server's report of its performance covers.
+inline constexpr std::chrono::seconds kPerformanceWindow = 10s;
+
 // Whoever waits out another process's lease waits 10% longer than the holder uses it, which
 // tolerates clock rates that are each off by up to 4%.
 constexpr Duration add_drift_margin(Duration lease_duration) {

@@ -70,6 +70,14 @@ struct StreamTraffic {
   uint64_t received_bytes = 0;
 };
 
+// The TCP segments with data that one end of a stream has sent so far. The counts wrap.
+struct SegmentCounts {
+  uint32_t sent = 0;
+  uint32_t retransmitted = 0;
+  // The retransmissions of segments that were only late, as the receiver has reported since.
+  uint32_t spurious = 0;
+};
+
 // An ordered, reliable byte stream. Destroying it closes it and discards unsent bytes.
 class Stream {
  public:
@@ -108,6 +116,8 @@ class Stream {
   virtual void set_low_priority() {}
   // Empty if the operating system does not count this stream's packets.
   virtual std::optional<StreamTraffic> measure_traffic() const { return std::nullopt; }
+  // All 0 if the stream has no segments.
+  virtual SegmentCounts count_segments() const { return {}; }
   // Applies back-pressure. A bounded number of bytes may still arrive after pausing.
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.

@@ -399,6 +399,9 @@ class SocketStream final : public Stream {
     const int socket = connection_->get_socket();
     return measure_tcp_traffic(socket, get_own_address(socket).get_family() == AF_INET6);
   }
+  SegmentCounts count_segments() const override {
+    return count_tcp_segments(connection_->get_socket());
+  }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_close_event(POLLRDHUP); }
   bool has_peer_hung_up() const override { return connection_->has_close_event(POLLHUP); }

@@ -127,7 +127,11 @@ void DiskService::collect_metrics(MetricList& metrics) const {
              "Damaged blocks repaired from another copy.", repairer_.get_repaired_count());
   add_metric(metrics, "buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
              scrubber_.get_scrubbed_bytes());
+  add_metric(metrics, "buddy_server_is_suspect",
+             "1 while its volumes leave it, because it is much slower than its peers.",
+             suspicion_.has_value());
   statistics_.collect_metrics(metrics);
+  performance_.collect_metrics(metrics);
   store_.collect_metrics(metrics);
 }
 
@@ -191,12 +195,15 @@ LinkContext DiskService::make_link_context() {
 ControlSession::Handlers DiskService::make_control_handlers() {
   const auto on_session_started = [this] {
     fill_sender_.cancel_all_orders();
-    is_recopy_paused_ = true;  // Until this session's settings arrive.
+    // Both last until this session's settings arrive.
+    is_recopy_paused_ = true;
+    test_load_.apply_settings({});
     replicas_.get_scheduler().set_registered(false);
     schedule_poll();
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
     heartbeat.set_condition(condition_);
+    if (suspicion_) *heartbeat.mutable_suspicion() = *suspicion_;
     heartbeat.set_load(statistics_.get_loads().get_disk_load(runtime_.get_time()));
     heartbeat.set_lacks_spare_space(get_space_shortage() != SpaceShortage::kNone);
     heartbeat.set_unreserved_bytes(spare_space_.get_unreserved_bytes());
@@ -253,6 +260,9 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     fill_sender_.set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
     damage_.set_source_wait(1s * message.settings().server_wait_seconds());
     is_recopy_paused_ = message.settings().is_recopy_paused();
+    suspicion_.reset();
+    if (message.settings().has_suspicion()) suspicion_ = message.settings().suspicion();
+    test_load_.apply_settings(message.settings());
     update_fill_port();
   }
   for (const uint64_t disk : message.overdue_disks()) links_.probe_peer(DiskId{disk});
@@ -288,6 +298,10 @@ void DiskService::run_periodic_work() {
   is_processor_busy_ = load_meter_.get_utilization() > kBusyUtilization;
   replicas_.get_scheduler().set_saturated(load_meter_.get_level() == LoadLevel::kSaturated);
   update_condition();
+  // A disk that is too slow for its requests needs no further load.
+  test_load_.set_disk_paused(
+      control_.get_session() == 0 ||
+      (condition_ != proto::CONDITION_HEALTHY && !statistics_.is_idle(runtime_.get_time())));
   spare_space_.update();
   update_fill_port();
   revocations_.update(runtime_.get_time(), control_.get_session() != 0);
@@ -320,7 +334,13 @@ void DiskService::run_periodic_work() {
   fill_sender_.update_flows();
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();
+  performance_.add_samples(read_performance_totals(), links_.take_samples());
   report_statistics();
+}
+
+PerformanceMeter::Totals DiskService::read_performance_totals() const {
+  return {runtime_.get_time(), store_.get_device_times(), runtime_.get_busy_time(),
+          statistics_.get_total_cost()};
 }
 
 void DiskService::update_fill_port() {
@@ -339,6 +359,8 @@ void DiskService::report_statistics() {
   report.set_processor_load(static_cast<float>(load_meter_.get_load()));
   report.set_disk_utilization(static_cast<float>(disk_scheduler_.measure_utilization()));
   for (const DiskId peer : links_.list_linked_peers()) report.add_linked_peers(to_integer(peer));
+  if (auto performance = performance_.describe_performance())
+    *report.mutable_performance() = std::move(*performance);
 }
 
 void DiskService::update_condition() {

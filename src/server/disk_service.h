@@ -20,8 +20,10 @@
 #include "server/gateway_reporter.h"
 #include "server/import_pacer.h"
 #include "server/link_table.h"
+#include "server/performance_meter.h"
 #include "server/revocation_tracker.h"
 #include "server/spare_space_monitor.h"
+#include "server/test_load.h"
 
 namespace buddy {
 
@@ -90,6 +92,7 @@ class DiskService final : private ReplicaHost {
   void schedule_poll() { poll_sweep_.request_sweep(); }
   void run_periodic_work();
   void update_fill_port();
+  PerformanceMeter::Totals read_performance_totals() const;
   void report_statistics();
   void update_condition();
 
@@ -107,12 +110,15 @@ class DiskService final : private ReplicaHost {
   AddressBook addresses_;
   DiskMonitor disk_monitor_;
   TrafficStatistics statistics_{runtime_.get_time()};
+  PerformanceMeter performance_{read_performance_totals()};
+  std::optional<proto::Deviation> suspicion_;
   ForegroundBaseline baseline_;
   VolumeSweep poll_sweep_;
   LoadMeter load_meter_;
   KeyAdmission admission_;
   RevocationTracker revocations_{make_revocation_handlers()};
   LinkTable links_;
+  TestLoad test_load_{runtime_, store_, links_};
   ClientSessions clients_;
   ControlSession control_;
   DiskScheduler disk_scheduler_{runtime_};

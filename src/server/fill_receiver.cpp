@@ -117,6 +117,7 @@ class FillReceiver::Source final : private Connection::Handler {
     auto payload = decode_fill_payload(frame.payload, request.header.range_count);
     if (!payload) return std::nullopt;
     request.payload = std::move(*payload);
+    owner_.statistics_.record_received_fill(request.size_bytes);
     return request;
   }
 
@@ -198,8 +199,7 @@ class FillReceiver::Source final : private Connection::Handler {
                             DiskScheduler::Direction::kWrite, [this] { advance(); }};
 };
 
-FillReceiver::FillReceiver(ReplicaHost& host, ReplicaTable& replicas,
-                           const TrafficStatistics& statistics)
+FillReceiver::FillReceiver(ReplicaHost& host, ReplicaTable& replicas, TrafficStatistics& statistics)
     : host_(host),
       replicas_(replicas),
       statistics_(statistics),

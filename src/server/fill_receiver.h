@@ -15,7 +15,7 @@ namespace buddy {
 // reports finished fills to the controller. The sources' windows bound what waits here.
 class FillReceiver {
  public:
-  FillReceiver(ReplicaHost& host, ReplicaTable& replicas, const TrafficStatistics& statistics);
+  FillReceiver(ReplicaHost& host, ReplicaTable& replicas, TrafficStatistics& statistics);
   ~FillReceiver();
 
   void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
@@ -31,7 +31,7 @@ class FillReceiver {
 
   ReplicaHost& host_;
   ReplicaTable& replicas_;
-  const TrafficStatistics& statistics_;
+  TrafficStatistics& statistics_;
   FillResultBatcher results_;
   FillPortGate gate_;
   std::list<Source> sources_;

@@ -133,6 +133,12 @@ void Link::probe_peer(Duration max_sample_age) {
   if (monitor_.is_sample_older_than(max_sample_age)) send_ping();
 }
 
+std::optional<LinkSample> Link::take_sample() const {
+  const auto segments = session_ != 0 ? connection_->get_channel().count_segments() : std::nullopt;
+  if (!segments) return std::nullopt;
+  return LinkSample{peer_, session_start_time_, monitor_.get_round_trip(), *segments};
+}
+
 void Link::suspect_peer() {
   probe_peer(0s);
   monitor_.record_suspicion();
@@ -234,6 +240,7 @@ void Link::send_hello() {
 void Link::start_session(const PeerHello& hello) {
   session_address_hash_ = hello.address_hash;
   session_ = ++session_count_;
+  session_start_time_ = context_.runtime.get_time();
   connect_delay_ = kHeartbeatInterval;
   send_with_ping({}, is_bug_seeded("first_ping_is_not_padded") ? 0 : ChannelMonitor::kPaddingBytes);
   if (context_.on_session_started) context_.on_session_started(connection_->get_channel());

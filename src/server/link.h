@@ -36,6 +36,13 @@ struct LinkContext {
   std::function<void(VolumeId)> on_echo;
 };
 
+struct LinkSample {
+  DiskId peer{};
+  MonotonicTime connect_time;  // Identifies the connection to which `segments` belongs.
+  Duration round_trip{};
+  SegmentCounts segments;
+};
+
 // The channel to one peer, with its heartbeats and its health.
 class Link final : public PeerLink, private Connection::Handler, private ChannelMonitor::Owner {
  public:
@@ -74,6 +81,10 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void update_connection(const std::string& address);
   // Sends a ping unless the link has been measured within `max_sample_age`.
   void probe_peer(Duration max_sample_age = ChannelMonitor::kLimits.min_timeout);
+  // Sends a ping with the size of a block.
+  void send_test_ping() { send_with_ping({}, kBlockBytes); }
+  // Empty without a session.
+  std::optional<LinkSample> take_sample() const;
   // Sends a ping, and calls ChannelMonitor::record_suspicion.
   void suspect_peer();
   // Discards the message without a session.
@@ -119,6 +130,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   Duration connect_delay_;
   uint64_t session_ = 0;
   uint64_t session_count_ = 0;
+  MonotonicTime session_start_time_{};
   std::vector<Watermark> watermarks_;
 
   ChannelMonitor monitor_;

@@ -84,6 +84,22 @@ void LinkTable::suspect_peer(DiskId peer) {
   if (const auto link = links_.find(peer); link != links_.end()) link->second->suspect_peer();
 }
 
+DiskId LinkTable::send_test_ping(DiskId previous_peer) {
+  if (links_.empty()) return {};
+  auto entry = links_.upper_bound(previous_peer);
+  if (entry == links_.end()) entry = links_.begin();
+  if (entry->second->is_reachable()) entry->second->send_test_ping();
+  return entry->first;
+}
+
+std::vector<LinkSample> LinkTable::take_samples() const {
+  std::vector<LinkSample> samples;
+  for (const auto& [peer, link] : links_) {
+    if (const std::optional<LinkSample> sample = link->take_sample()) samples.push_back(*sample);
+  }
+  return samples;
+}
+
 void LinkTable::accept_connection(std::unique_ptr<Connection> connection,
                                   const Frame& first_frame) {
   PeerHello hello;

@@ -26,6 +26,8 @@ class LinkTable {
   // Does nothing without a link to `peer`.
   void probe_peer(DiskId peer);
   void suspect_peer(DiskId peer);
+  // Returns the peer that follows `previous_peer` in a cycle, and pings it if it is reachable.
+  DiskId send_test_ping(DiskId previous_peer);
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
 
   // Call every kHeartbeatInterval.
@@ -33,6 +35,7 @@ class LinkTable {
 
   std::vector<DiskId> list_unreachable_peers() const;
   std::vector<DiskId> list_linked_peers() const;
+  std::vector<LinkSample> take_samples() const;
   size_t get_link_count() const { return links_.size(); }
   // Adds what the controller needs to choose among candidates.
   void report_link_health(proto::ServerMessage& message) const;

@@ -1,6 +1,7 @@
 #include "server/traffic_statistics.h"
 
 #include "common/version.h"
+#include "rpc/load_unit.h"
 #include "rpc/peer_messages.h"
 
 namespace buddy {
@@ -37,10 +38,12 @@ void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus 
 void TrafficStatistics::record_append(const Frame& frame, MonotonicTime now) {
   idle_time_ = now + kIdleTimeout;
   Append append;
+  total_cost_ += compute_request_cost(frame.payload.size());
   if (frame.decode_header(append)) loads_.record_write(append.volume, frame.payload.size());
 }
 
 void TrafficStatistics::record_volume_request(const ClientRequest& header, Duration latency) {
+  total_cost_ += compute_request_cost(header.length_bytes);
   proto::VolumeTrafficReport& volume = volumes_[header.volume];
   const auto microseconds = static_cast<uint64_t>(std::max<Duration>(latency, 0s) / 1us);
   volume.set_max_microseconds(std::max(volume.max_microseconds(), microseconds));
@@ -68,6 +71,7 @@ void TrafficStatistics::write_volume_reports(proto::Statistics& report, Monotoni
 
 void TrafficStatistics::record_fill(uint64_t data_bytes, bool is_full_copy) {
   (is_full_copy ? total_.full_copy_bytes : total_.replay_bytes) += data_bytes;
+  total_cost_ += data_bytes;
 }
 
 const LatencyHistogram& TrafficStatistics::finish_interval(MonotonicTime now) {

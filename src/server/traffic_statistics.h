@@ -16,7 +16,10 @@ class TrafficStatistics {
 
   void record_reply(const PendingRequest& request, ReplyStatus status, MonotonicTime now);
   void record_fill(uint64_t data_bytes, bool is_full_copy);
+  void record_received_fill(uint64_t size_bytes) { total_cost_ += size_bytes; }
   void record_append(const Frame& frame, MonotonicTime now);
+  // Of all requests, appends and fills so far. See rpc/load_unit.h.
+  uint64_t get_total_cost() const { return total_cost_; }
   bool is_idle(MonotonicTime now) const { return now >= idle_time_; }
 
   // Returns the latencies of the small writes since the previous call.
@@ -51,6 +54,7 @@ class TrafficStatistics {
   LoadAverages loads_;
   Counters total_;
   Counters reported_;
+  uint64_t total_cost_ = 0;
   LatencyHistogram current_latency_;
   LatencyHistogram finished_latency_;
   MonotonicTime idle_time_ = MonotonicTime::min();

@@ -10,6 +10,8 @@ namespace buddy::storage {
 namespace {
 
 constexpr uint64_t kBytesPerDepth = 64 * kKiB;
+// For the service time, an operation counts once for each part of this size.
+constexpr uint64_t kBytesPerQueueDepth = 32 * kKiB;
 constexpr int kUnreadableBlockByte = 0xdb;
 constexpr uint64_t kRecordsPerYield = 2048;
 constexpr int kBlockReadAttempts = 3;
@@ -60,9 +62,20 @@ Device::Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(
   });
 }
 
-File::Callback Device::track_operation(Completion& completion) {
+File::Callback Device::track_operation(Completion& completion, uint64_t size_bytes,
+                                       OperationTimes* times) {
   completion.start_time = start_times_.insert(start_times_.end(), runtime_.get_time());
+  completion.times = times;
+  completion.depth = 1 + size_bytes / kBytesPerQueueDepth;
+  completion.queue_depth = queue_depth_ += completion.depth;
   return [this, &completion](const Result<>& result) {
+    queue_depth_ -= completion.depth;
+    if (completion.times != nullptr) {
+      const Duration latency = runtime_.get_time() - *completion.start_time;
+      ++completion.times->count;
+      completion.times->latency += latency;
+      completion.times->service_time += latency / static_cast<int64_t>(completion.queue_depth);
+    }
     start_times_.erase(completion.start_time);
     completion.lacks_space = !result && result.error().code == ErrorCode::kNoSpace;
     if (!result) completion.result = result;
@@ -91,8 +104,8 @@ void Device::start_read(Completion& completion, Buffer destination) {
   ++counters_.read_count;
   counters_.read_bytes += destination.size();
   completion.may_fail = true;
-  file_->read(completion.location * kBlockBytes, std::move(destination),
-              track_operation(completion));
+  File::Callback callback = track_operation(completion, destination.size(), &counters_.times.reads);
+  file_->read(completion.location * kBlockBytes, std::move(destination), std::move(callback));
 }
 
 Task<std::vector<Location>> Device::read(Location location, Buffer destination,
@@ -198,9 +211,21 @@ Task<bool> Device::write_if_space(Location location, ByteSpan content) {
   counters_.written_bytes += kBlockBytes;
   ++counters_.flush_count;
   Completion completion{.operation_name = "write", .location = location, .may_lack_space = true};
-  file_->write(location * kBlockBytes, {block}, /*is_durable=*/true, track_operation(completion));
+  file_->write(location * kBlockBytes, {block}, /*is_durable=*/true,
+               track_operation(completion, kBlockBytes, &counters_.times.durable_writes));
   co_await completion;
   co_return !completion.lacks_space;
+}
+
+Task<> Device::test_block(Location location) {
+  if (has_failed_ || test_depth_ == kMaxTestDepth) co_return;
+  ++test_depth_;
+  co_await write_if_space(location, ByteSpan());
+  ++counters_.times.durable_writes.test_count;
+  // The block holds nothing, so an error loses nothing.
+  static_cast<void>(co_await try_read(location, Buffer::allocate_aligned(kBlockBytes)));
+  ++counters_.times.reads.test_count;
+  --test_depth_;
 }
 
 Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_durable) {
@@ -218,7 +243,9 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
     Completion completion{.operation_name = "write",
                           .location = location,
                           .may_lack_space = are_write_retries_enabled_};
-    file_->write(location * kBlockBytes, buffers, is_durable, track_operation(completion));
+    file_->write(location * kBlockBytes, buffers, is_durable,
+                 track_operation(completion, size_bytes,
+                                 is_durable ? &counters_.times.durable_writes : nullptr));
     co_await completion;
     if (!is_durable) end_background_operation(size_bytes);
     waiting_write_count_ -= is_retry ? 1 : 0;

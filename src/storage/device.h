@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/runtime.h"
+#include "storage/device_times.h"
 #include "storage/format.h"
 #include "storage/task.h"
 
@@ -12,6 +13,8 @@ namespace buddy::storage {
 enum class IoPriority { kForeground, kBackground };
 
 inline constexpr uint64_t kMaxBackgroundDepth = 48;
+// Like two batches of the log with their intent records.
+inline constexpr uint64_t kMaxTestDepth = 4;
 
 // The store's file, in blocks and with awaitable operations. Any error fails the device, except a
 // full file system and unreadable blocks. After a failure no operation finishes any more, so tasks
@@ -24,6 +27,7 @@ class Device {
     uint64_t written_bytes = 0;
     uint64_t flush_count = 0;
     uint64_t unreadable_block_count = 0;
+    DeviceTimes times;
   };
 
   Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(Error)> on_failed);
@@ -43,6 +47,8 @@ class Device {
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
   // Durably writes `content`, padded to one block, or returns false if the file system is full.
   Task<bool> write_if_space(Location location, ByteSpan content);
+  // Durably writes zeros to one block and reads it, unless kMaxTestDepth such tests are running.
+  Task<> test_block(Location location);
   Task<> sync();
   // Returns false if the file system is full.
   Task<bool> allocate(Location location, uint64_t block_count);
@@ -81,10 +87,16 @@ class Device {
     bool lacks_space = false;
     Result<> result;
     std::list<MonotonicTime>::iterator start_time;
+    OperationTimes* times = nullptr;
+    // Its own part of the queue, and the whole queue at its start.
+    uint64_t depth = 0;
+    uint64_t queue_depth = 0;
     std::coroutine_handle<> task;
   };
 
-  File::Callback track_operation(Completion& completion);
+  // Adds the operation to `times`, unless that is null.
+  File::Callback track_operation(Completion& completion, uint64_t size_bytes = 0,
+                                 OperationTimes* times = nullptr);
   Task<> begin_background_operation(uint64_t size_bytes);
   void end_background_operation(uint64_t size_bytes);
   void start_read(Completion& completion, Buffer destination);
@@ -101,6 +113,8 @@ class Device {
   size_t waiting_write_count_ = 0;
   std::list<MonotonicTime> start_times_;
   Counters counters_;
+  uint64_t queue_depth_ = 0;
+  uint64_t test_depth_ = 0;
   uint64_t max_background_depth_ = kMaxBackgroundDepth;
   uint64_t background_depth_ = 0;
   Condition background_finished_;

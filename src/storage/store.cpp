@@ -63,6 +63,10 @@ class LogStructuredStore final : public Store {
   void probe_device() override {
     if (engine_->device.is_idle()) tasks_.adopt(engine_->probe_device());
   }
+  void start_test_operation() override { tasks_.adopt(engine_->device.test_block(kProbeLocation)); }
+  const DeviceTimes& get_device_times() const override {
+    return engine_->device.get_counters().times;
+  }
   void collect_metrics(MetricList& metrics) const override;
 
   const CopyState* find_copy(VolumeId volume) const override {

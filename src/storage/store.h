@@ -26,6 +26,7 @@
 #include "common/result.h"
 #include "common/sequence_ranges.h"
 #include "runtime/runtime.h"
+#include "storage/device_times.h"
 
 namespace buddy {
 
@@ -211,6 +212,9 @@ class Store {
   // Reads and writes one block unless an operation is running, so that get_oldest_io_age() also
   // reveals an idle device that is slow or hung.
   virtual void probe_device() = 0;
+  // Durably writes and reads a block without data, unless several such operations are running.
+  virtual void start_test_operation() = 0;
+  virtual const DeviceTimes& get_device_times() const = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 
   // Null only for a volume that was never seen. The pointer is valid until the copy is released.

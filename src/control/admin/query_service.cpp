@@ -10,6 +10,7 @@
 #include "control/cells/cell_services.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/membership/cluster_version.h"
+#include "control/outliers/outlier_service.h"
 #include "control/restore/restore_guards.h"
 #include "control/space/space_warnings.h"
 #include "rpc/validation.h"
@@ -437,6 +438,7 @@ proto::ClusterStatus QueryService::get_status() {
     describe_refusals(leader_->registrar, status);
     if (const Result<> result = leader_->log_verifier.check_log(); !result)
       add_finding(status, proto::VERDICT_CRITICAL, "log_unverified", result.error().message);
+    leader_->outliers.add_findings(status);
     leader_->planner.describe_recovery(status);
     describe_quarantined_space(state_, monitor_, get_ledger_, status);
     describe_file_system_space(state_, monitor_, status);

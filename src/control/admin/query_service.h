@@ -18,6 +18,7 @@
 namespace buddy {
 
 class CellServices;
+class OutlierService;
 
 // Sends a reply that has no content.
 void send_admin_result(ConnectionTable& connections, ConnectionId connection, uint64_t request_id,
@@ -36,6 +37,7 @@ class QueryService {
     const VolumeStatistics& volumes;
     const VolumeGateways& gateways;
     RecoveryPlanner& planner;
+    const OutlierService& outliers;
     const LogVerifier& log_verifier;
     CellServices* cells;  // Null in a cluster of one cell.
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/units.h"
@@ -23,7 +24,10 @@ struct DiskStatus {
   MonotonicTime last_lag_time = MonotonicTime::min();
   // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
   MonotonicTime placement_exclusion_deadline = MonotonicTime::min();
-  uint64_t load = 0;  // See Heartbeat.
+  // Its server is much slower than its peers. Only the leader sets it: see OutlierService.
+  bool is_suspect = false;
+  std::optional<proto::Deviation> suspicion;  // See Heartbeat.
+  uint64_t load = 0;                          // See Heartbeat.
   uint64_t used_bytes = 0;
   bool lacks_spare_space = false;  // See replication/spare_space.h.
   uint64_t unreserved_bytes = 0;   // The part of used_bytes without a reservation.

@@ -105,6 +105,8 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.heartbeat_sent_time = heartbeat.sent_time();
   entry.position = std::max(entry.position, heartbeat.durable_position());
   entry.status.load = heartbeat.load();
+  entry.status.suspicion.reset();
+  if (heartbeat.has_suspicion()) entry.status.suspicion = heartbeat.suspicion();
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.lacks_spare_space = heartbeat.lacks_spare_space();
   entry.status.unreserved_bytes = heartbeat.unreserved_bytes();

@@ -62,8 +62,8 @@ bool Placement::is_usable(const Disk& disk) {
 }
 
 bool Placement::is_on_probation(const Disk& disk) const {
-  return context_.runtime.get_time() <
-         context_.monitor.get_status(disk).placement_exclusion_deadline;
+  const DiskStatus& status = context_.monitor.get_status(disk);
+  return status.is_suspect || context_.runtime.get_time() < status.placement_exclusion_deadline;
 }
 
 template <typename Scorer>

@@ -23,6 +23,8 @@ constexpr seconds kAbsenceRecordInterval = 5s;
 constexpr Duration kMinInheritedAbsence = 2s;
 // Longer than the back-off and the hold-down between two attempts of a volume.
 constexpr Duration kFailedJoinLifetime = 2min;
+// By then the planner has queued the fills of a heal.
+constexpr Duration kMinDisruptionTime = 5s;
 
 bool is_expiry_recorded(const ClusterState& state, DiskId disk) {
   const auto record = state.absence_seconds.find(disk);
@@ -34,7 +36,9 @@ bool is_expiry_recorded(const ClusterState& state, DiskId disk) {
 
 AvailabilityTracker::AvailabilityTracker(RecoveryContext& context,
                                          std::function<void(DiskId)> on_changed)
-    : context_(context), on_changed_(std::move(on_changed)) {
+    : context_(context),
+      on_changed_(std::move(on_changed)),
+      disruption_time_(context.get_runtime().get_time()) {
   for (const Disk* disk : context_.get_state().disks_by_index) mark_changed(disk->id);
 }
 
@@ -45,13 +49,14 @@ void AvailabilityTracker::mark_changed(DiskId disk) {
   has_changes_ = true;
 }
 
-void AvailabilityTracker::update(MonotonicTime now) {
+void AvailabilityTracker::update(MonotonicTime now, size_t urgent_fill_count) {
   const bool is_due = now >= next_update_time_;
   if (!std::exchange(has_changes_, false) && !is_due) return;
   if (is_due) {
     next_update_time_ = now + kUpdateInterval;
     detect_mass_outage(now);
     detect_partition(now);
+    detect_disruption(now, urgent_fill_count);
   }
   std::erase_if(unsettled_indexes_, [&](uint32_t index) {
     const Disk& disk = *context_.get_state().disks_by_index[index];
@@ -90,6 +95,19 @@ void AvailabilityTracker::detect_partition(MonotonicTime now) {
       link_count * 100 >= context_.get_state().servers.size() * kMassOutagePercent) {
     last_partition_time_ = now;
   }
+}
+
+void AvailabilityTracker::detect_disruption(MonotonicTime now, size_t urgent_fill_count) {
+  if (is_mass_outage_ || context_.is_mass_failover()) disruption_time_ = now;
+  if (!disruption_time_) return;
+  std::set<const ServerRecord*> returning_servers;
+  for (const uint32_t index : unsettled_indexes_) {
+    if (entries_[index].availability.availability == Availability::kHeldDown)
+      returning_servers.insert(context_.get_state().disks_by_index[index]->server);
+  }
+  if (returning_servers.size() >= kMinMassOutageServers) disruption_time_ = now;
+  if (urgent_fill_count == 0 && now >= *disruption_time_ + kMinDisruptionTime)
+    disruption_time_.reset();
 }
 
 // Before its first classification, a disk counts if the previous leader can still have awaited it.
@@ -154,6 +172,8 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   DiskAvailability& result = entry.availability;
   result.is_readable = status.is_reachable && context_.has_session(disk) && !is_failed;
   result.is_writable = result.is_readable && is_healthy;
+  result.is_suspect = result.is_writable && status.is_suspect;
+  const bool has_returned = result.is_writable && !result.is_suspect;
   const MonotonicTime hold_down_end = get_hold_down_end(status, entry);
   MonotonicTime wait_end = get_wait_end(disk, entry.absence_time);
   if (disk.is_lost && disk.server->mode != proto::MODE_REMOVED && !disk.lost_volumes.empty()) {
@@ -161,18 +181,19 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   } else if (is_failed) {
     wait_end = now;
   }
-  if (result.is_writable && now >= hold_down_end) {
+  if (has_returned && now >= hold_down_end) {
     result.availability = Availability::kStable;
   } else if (now >= wait_end) {
     result.availability = Availability::kExpired;
   } else {
-    result.availability = result.is_writable ? Availability::kHeldDown : Availability::kAwaited;
+    result.availability = has_returned ? Availability::kHeldDown : Availability::kAwaited;
   }
-  entry.deadline = result.is_writable ? hold_down_end : wait_end;
+  entry.deadline = has_returned ? hold_down_end : wait_end;
   record_absence(disk.id, entry, std::min(now, wait_end));
 
   const proto::ServerMode mode = disk.server->mode;
-  result.is_draining = mode == proto::MODE_DRAINING || mode == proto::MODE_REMOVED;
+  result.is_draining = mode == proto::MODE_DRAINING || mode == proto::MODE_REMOVED ||
+                       (result.is_suspect && result.availability == Availability::kExpired);
   result.accepts_copies =
       result.availability == Availability::kStable && mode == proto::MODE_ACTIVE;
   if (result != previous) on_changed_(disk.id);

@@ -16,7 +16,7 @@ enum class Availability : uint8_t {
   kStable,
   // Healthy again, but for less than its hold-down.
   kHeldDown,
-  // Unreachable, in a bad condition or replaced by another disk, for less than its wait.
+  // Unreachable, suspect, in a bad condition or replaced by another disk, for less than its wait.
   kAwaited,
   // Lost, or not stable by the end of its wait. It can still become stable.
   kExpired,
@@ -28,7 +28,9 @@ struct DiskAvailability {
   bool is_readable = false;
   // It can also be a fill's target.
   bool is_writable = false;
-  // Its server is being emptied.
+  // It is writable, but its volumes leave it because it is slow. See OutlierTracker.
+  bool is_suspect = false;
+  // Its server is being emptied, or is still a suspect at the end of its wait.
   bool is_draining = false;
   // Stable, and its server takes new copies.
   bool accepts_copies = false;
@@ -43,7 +45,8 @@ class AvailabilityTracker {
 
   // Notes a change to the disk's status or record, for the next update.
   void mark_changed(DiskId disk);
-  void update(MonotonicTime now);
+  // `urgent_fill_count` counts the queued and running fills that rank above full copies.
+  void update(MonotonicTime now, size_t urgent_fill_count = 0);
 
   const DiskAvailability& get_availability(DiskId disk) const {
     return get_entry(disk).availability;
@@ -58,6 +61,8 @@ class AvailabilityTracker {
   MonotonicTime get_rejoin_wait_end(DiskId disk, MonotonicTime start_time) const;
   // A rack, or 5% of the servers, is absent and has not yet been awaited for the outage wait.
   bool is_mass_outage() const { return is_mass_outage_; }
+  // From a mass outage, a mass failover or the start of the term, until the heal has ended.
+  bool is_disrupted() const { return disruption_time_.has_value(); }
 
  private:
   struct Entry {
@@ -76,6 +81,7 @@ class AvailabilityTracker {
   bool is_awaited(const Disk& disk, MonotonicTime now) const;
   void detect_mass_outage(MonotonicTime now);
   void detect_partition(MonotonicTime now);
+  void detect_disruption(MonotonicTime now, size_t urgent_fill_count);
   void classify_disk(const Disk& disk, MonotonicTime now);
   void inherit_absence(DiskId disk, Entry& entry, MonotonicTime now) const;
   void record_absence(DiskId disk, Entry& entry, MonotonicTime end_time);
@@ -91,6 +97,8 @@ class AvailabilityTracker {
   MonotonicTime next_update_time_;
   bool is_mass_outage_ = false;
   std::optional<MonotonicTime> last_outage_time_;
+  // While is_disrupted: when its cause was last seen.
+  std::optional<MonotonicTime> disruption_time_;
   // By ServerRecord::index: the last failed join, if it is recent.
   std::map<uint32_t, MonotonicTime> failed_join_times_;
   // The last time at which those failures were as widespread as a mass outage.

@@ -118,6 +118,8 @@ class Planner final : public RecoveryPlanner {
     if (volume != nullptr) sizes_.record_report(*volume, disk, report);
   }
 
+  bool is_disrupted() const override { return disks_.is_disrupted(); }
+
   uint64_t estimate_missing_bytes(const Volume& volume, DiskId target) const override {
     return sizes_.estimate_missing_bytes(volume, target);
   }
@@ -190,8 +192,9 @@ class Planner final : public RecoveryPlanner {
 
   void run_tick() {
     const MonotonicTime now = get_time();
-    disks_.update(now);
-    rebalancer_.update(now, queue_.count_more_urgent(FillPriority::kFullCopy));
+    const size_t urgent_fill_count = queue_.count_more_urgent(FillPriority::kFullCopy);
+    disks_.update(now, urgent_fill_count);
+    rebalancer_.update(now, urgent_fill_count);
     plan_volumes(changed_admitted_volumes_, now);
     if (!context_.is_mass_failover()) {
       plan_volumes(changed_volumes_, now);

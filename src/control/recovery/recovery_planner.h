@@ -156,6 +156,8 @@ class RecoveryPlanner {
   // For copies that have a record.
   virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
 
+  // See AvailabilityTracker::is_disrupted.
+  virtual bool is_disrupted() const = 0;
   // See CopySizes.
   virtual uint64_t estimate_missing_bytes(const Volume& volume, DiskId target) const = 0;
   // For a volume that is not healthy: sets waiting_for, seconds_to_heal and the fill progress.

@@ -18,8 +18,8 @@ constexpr double kPayloadShare = 0.89;
 
 // Indexed by WaitReason and by FillPriority.
 constexpr std::array<const char*, kWaitReasonCount> kWaitReasonLabels = {
-    "unconfirmed", "no_member", "missing_data", "new_buddy",
-    "absent_copy", "no_space",  "parent",       "flapping"};
+    "unconfirmed", "no_member", "missing_data", "new_buddy",     "absent_copy",
+    "no_space",    "parent",    "flapping",     "suspect_member"};
 constexpr std::array<const char*, kFillPriorityCount> kPriorityNames = {
     "service restoration", "urgent repair",           "replay", "full copy", "pre-copy for a drain",
     "copy of its parent",  "pre-copy for rebalancing"};
@@ -75,6 +75,7 @@ const std::string& RecoveryReporter::get_server_name(DiskId disk) const {
 }
 
 std::string RecoveryReporter::describe_step(const VolumePlan& plan) const {
+  if (plan.is_ejection) return "its move away from a slow server";
   return fmt::format("its {} from {} to {}", kPriorityNames[to_integer(plan.priority)],
                      get_server_name(plan.source), get_server_name(plan.target));
 }
@@ -98,6 +99,7 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
     case WaitReason::kNewBuddy:
       return fmt::format("{} to return or be replaced", get_server_name(plan.target));
     case WaitReason::kAbsentCopy:
+    case WaitReason::kSuspectMember:
       return describe_absence(plan.target);
     case WaitReason::kNoSpace:
       return fmt::format(
@@ -118,6 +120,10 @@ std::string RecoveryReporter::describe_absence(DiskId disk) const {
   const MonotonicTime deadline = inputs_.disks.get_deadline(disk);
   const std::string remaining_time = format_duration(std::chrono::round<std::chrono::seconds>(
       std::max(Duration::zero(), deadline - inputs_.context.get_runtime().get_time())));
+  if (inputs_.disks.get_availability(disk).is_suspect) {
+    return fmt::format("{} to pass a test load; otherwise a full copy starts in {}", name,
+                       remaining_time);
+  }
   if (inputs_.disks.get_availability(disk).is_writable) {
     return fmt::format("{} to stay stable for another {}", name, remaining_time);
   }

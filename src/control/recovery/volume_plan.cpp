@@ -34,13 +34,19 @@ class VolumePlanner {
     if (survivor == DiskId{}) return plan_service_restoration();
 
     const DiskId other = volume_.get_other_member(survivor);
-    const bool is_pair_complete = volume_.is_complete(other) && is_reserved(other) &&
-                                  get_disk(other).is_readable &&
-                                  get_disk(other).availability != Availability::kExpired;
+    const DiskAvailability& other_disk = get_disk(other);
+    if (other_disk.is_suspect) {
+      if (const std::optional<VolumePlan> plan = plan_ejection(survivor)) return *plan;
+    }
+    const bool is_pair_complete =
+        volume_.is_complete(other) && is_reserved(other) && other_disk.is_readable &&
+        (other_disk.availability != Availability::kExpired || other_disk.is_suspect);
     VolumePlan plan = is_pair_complete ? plan_move(survivor) : plan_repair(survivor);
     if (plan.step == PlanStep::kNone && can_copy_parent()) plan = plan_parent_copy();
     if (plan.step == PlanStep::kNone && needs_parent_exchange()) plan = plan_parent_exchange();
     plan.released_disk = choose_release(plan, is_pair_complete);
+    if (plan.step == PlanStep::kNone && plan.released_disk == DiskId{} && other_disk.is_suspect)
+      return make_wait(WaitReason::kSuspectMember, other);
     return plan;
   }
 
@@ -159,8 +165,8 @@ class VolumePlanner {
   DiskId choose_survivor() const {
     const auto get_rank = [&](DiskId disk) {
       return std::tuple(volume_.is_complete(disk) && get_disk(disk).is_readable,
-                        get_disk(disk).is_writable, !get_disk(disk).is_draining, !is_leaving(disk),
-                        is_reserved(disk));
+                        get_disk(disk).is_writable, !get_disk(disk).is_suspect,
+                        !get_disk(disk).is_draining, !is_leaving(disk), is_reserved(disk));
     };
     const DiskId best =
         get_rank(volume_.buddy) > get_rank(volume_.primary) ? volume_.buddy : volume_.primary;
@@ -247,6 +253,33 @@ class VolumePlanner {
       return make_wait(WaitReason::kNewBuddy, replaced);
     }
     return plan_completion(proposer, target, FillPriority::kUnavailable);
+  }
+
+  // The other member is a suspect. It first loses the primary's role, which costs no redundancy.
+  // An empty buddy then replaces it, and it keeps its copy like an absent disk. That makes the
+  // survivor the only copy that can serve at once, so an idle volume keeps its complete pair.
+  std::optional<VolumePlan> plan_ejection(DiskId survivor) const {
+    const DiskId suspect = volume_.get_other_member(survivor);
+    if (disks_.is_disrupted() || get_disk(survivor).availability != Availability::kStable ||
+        is_demoted(survivor) || context_.get_state().has_damaged_member(volume_)) {
+      return std::nullopt;
+    }
+    DiskId candidate = suspect;
+    if (survivor == volume_.primary) {
+      if (volume_.is_complete(suspect) && context_.get_request_rate(volume_.id) == 0)
+        return std::nullopt;
+      candidate = choose_target_in_other_zone(survivor);
+      if (candidate == DiskId{} && is_same_zone(survivor, suspect))
+        candidate = choose_new_target(survivor);
+      if (candidate == DiskId{}) return std::nullopt;
+    }
+    // The priority of a rejoin, which is paced by the load and needs no admission.
+    return VolumePlan{.step = PlanStep::kReconfigure,
+                      .source = survivor,
+                      .target = candidate,
+                      .candidate = candidate,
+                      .priority = FillPriority::kReplay,
+                      .is_ejection = true};
   }
 
   // The survivor serves, but the other member is incomplete, absent or without a reservation.

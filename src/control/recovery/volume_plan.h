@@ -28,11 +28,12 @@ enum class WaitReason : uint8_t {
   kNewBuddy,     // The remaining member has yet to replace the other.
   kAbsentCopy,   // The target is awaited or held down.
   kNoSpace,
-  kParent,    // No copy of a clone's parent can send its blocks.
-  kFlapping,  // A rejoin waits for the volume's hold-down.
+  kParent,         // No copy of a clone's parent can send its blocks.
+  kFlapping,       // A rejoin waits for the volume's hold-down.
+  kSuspectMember,  // The pair is complete, and leaves the target if it gets requests.
 };
 
-inline constexpr size_t kWaitReasonCount = 8;
+inline constexpr size_t kWaitReasonCount = 9;
 
 // A planned replacement of the member `from`.
 struct Move {
@@ -56,6 +57,7 @@ struct VolumePlan {
   FillPriority priority{};
   bool is_full_copy = false;
   bool is_parent_copy = false;  // See FillPlan.
+  bool is_ejection = false;     // The step takes a role from a suspect.
   uint64_t estimated_bytes = 0;
   // A copy to release now, beside the step, or 0.
   DiskId released_disk{};

@@ -62,6 +62,7 @@ proto::ClusterSettings make_default_settings() {
   // A pass over 41 TB takes 11.3 days.
   settings.set_scrub_bytes_per_second(40 * kMiB);
   settings.set_is_rebalance_enabled(true);
+  settings.set_is_outlier_ejection_enabled(true);
   return settings;
 }
 

@@ -5,6 +5,7 @@
 #include "replication/reconfiguration/damaged_tail.h"
 #include "simulator/schedule/cell_schedule.h"
 #include "simulator/schedule/fault_injector.h"
+#include "simulator/schedule/gray_faults.h"
 #include "simulator/schedule/lineage_workload.h"
 #include "simulator/schedule/release_mixer.h"
 #include "simulator/schedule/restore_faults.h"
@@ -19,6 +20,8 @@ constexpr Duration kRegistrationTimeout = 10s;
 constexpr Duration kRequestTimeout = 60s;
 constexpr std::string_view kVouchAdvice = "run `buddy vouch` if";
 constexpr double kRestoreProbability = 0.15;
+// The seeds that are multiples of this begin with a gray fault.
+constexpr uint64_t kGrayFaultPeriod = 11;
 // The seeds that are multiples of this mix releases.
 constexpr uint64_t kMixedReleasePeriod = 5;
 
@@ -94,6 +97,8 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
 
   FaultInjector injector(cluster, workload);
   workload.start();
+  const FaultRepair repair_gray_fault =
+      cluster.get_options().seed % kGrayFaultPeriod == 0 ? run_gray_fault(cluster) : [] {};
   injector.start();
   if (holds_faults) {
     for (int round = 0; round < 3; ++round) {
@@ -108,6 +113,7 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
   cluster.check_all_copies();
 
   injector.stop();
+  repair_gray_fault();
   RETURN_IF_ERROR(restore_service(cluster));
   // The load continues for longer than the stall bound.
   cluster.run_for(StallChecker::kStallBound + 1s);

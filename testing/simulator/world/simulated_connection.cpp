@@ -39,6 +39,7 @@ class SimulatedConnection::OpenStream final : public Stream {
         end_.peer.is_open && end_.link.block_count == 0 && end_.peer.link.block_count == 0;
     return is_answering ? 0s : Duration::max();
   }
+  SegmentCounts count_segments() const override { return end_.segment_counts; }
   void set_send_deadline(MonotonicTime deadline) override { end_.send_deadline = deadline; }
   void set_receive_paused(bool is_paused) override {
     if (std::exchange(end_.is_receive_paused, is_paused) && !is_paused) {
@@ -337,19 +338,23 @@ void SimulatedConnection::remove_if_finished() {
 }
 
 Duration SimulatedConnection::back_off(End& end) const {
+  ++end.segment_counts.sent;
+  ++end.segment_counts.retransmitted;
   end.retransmission_timeout =
       std::min(std::max(end.retransmission_timeout * 2, kMinRetransmissionTimeout),
                network_.max_retransmission_timeout_);
   return end.retransmission_timeout;
 }
 
-Duration SimulatedConnection::generate_delay(const End& end) {
+Duration SimulatedConnection::generate_delay(End& end) {
   Random& random = queue_.get_random();
   const LinkConditions& conditions = end.link.conditions;
   const Duration delay =
       random.generate_between(conditions.minimum_delay, conditions.maximum_delay);
-  return random.generate_bool(conditions.loss_probability) ? delay + kMinRetransmissionTimeout
-                                                           : delay;
+  ++end.segment_counts.sent;
+  if (!random.generate_bool(conditions.loss_probability)) return delay;
+  ++end.segment_counts.retransmitted;
+  return delay + kMinRetransmissionTimeout;
 }
 
 }  // namespace buddy

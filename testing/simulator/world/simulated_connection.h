@@ -62,6 +62,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     // How many of the first segments have reached the peer's kernel.
     size_t arrived_count = 0;
     Duration retransmission_timeout{};
+    SegmentCounts segment_counts;
     Duration close_time{};
     MonotonicTime send_deadline = MonotonicTime::max();
 
@@ -85,7 +86,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   void discard_bytes(End& end);
   void remove_if_finished();
   Duration back_off(End& end) const;
-  Duration generate_delay(const End& end);
+  Duration generate_delay(End& end);
 
   SimulatedNetwork& network_;
   EventQueue& queue_;
