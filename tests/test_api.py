@@ -220,6 +220,30 @@ def test_concurrent_duplicates_all_succeed(api):
         send_duplicates("DELETE", "disk", id=volume["id"])
 
 
+def test_clones_of_a_template_spread_over_cells(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    api = Api(cluster)
+    volume = api.create_volume("image", MIB)
+    cluster.write_volume("image", SECTOR)
+    snapshot = api.call("PUT", "/volumes/image/snapshots/s", {"volume_id": volume["id"]})
+    body = {"source": make_source(snapshot), "labels": {"vm": "web"}}
+    clones = []
+
+    def add_clone():
+        path = f"/volumes/clone{len(clones)}"
+        created, repeated = api.send("PUT", path, body), api.send("PUT", path, body)
+        assert (created.status, repeated.status) == (201, 200), (created.body, repeated.body)
+        clones.append(created.body)
+        return sum(clone["cell"] != volume["cell"] for clone in clones) == 8
+
+    wait_until(add_clone, "the other cell has clones of its import")
+    assert {clone["source_snapshot_id"] for clone in clones} == {snapshot["id"]}
+    assert cluster.read_volume(clones[-1]["name"], 512) == SECTOR
+    assert sum(map(len, api.list_names(limit=7))) == len(clones) + 1
+    body["source"]["snapshot_id"] = f"{volume['id']}-0"
+    assert api.send("PUT", "/volumes/other", body).code == "name_reused"
+
+
 def test_cells_and_the_loss_of_leaders(create_cluster):
     cluster = create_cluster("--cells", 2, "--servers", 6)
     api = Api(cluster)

@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/volume_creation.h"
+#include "control/lineage/lineage_queries.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -42,6 +43,10 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
   void list_cells(Reply reply) {
     if (!reply) return callback_(std::move(reply));
     template_ = reply->clone_template();
+    const Result<> identity =
+        check_snapshot_id(template_.snapshot().path(), format_snapshot_id(template_.snapshot()),
+                          request_.create_volumes().volumes(0).source_snapshot_id());
+    if (!identity) return callback_(tl::unexpected(identity.error()));
     if (selected_cell_) {
       candidates_ = {*selected_cell_};
       return try_next_cell();

@@ -82,6 +82,30 @@ TEST_F(DelayedRequestTest, ChangesSkipLaterVolumeOfSameName) {
   EXPECT_EQ(volume.limits().max_operations_per_second(), 0U);
 }
 
+TEST_F(DelayedRequestTest, ChangeWithANewTicketSkipsAnotherVolumeThanTheExpectedOne) {
+  call(kCreate);
+  const uint64_t old_id = call("show_volume <name: 'x'>").volume().id();
+  call(kDelete);
+  call(kCreate);
+  for (const char* change :
+       {kDelete, "resize_volume <name: 'x' size_bytes: 1024>",
+        "set_volume_labels <name: 'x' labels: 'a=b'>", "create_snapshot <volume: 'x' name: 's'>"}) {
+    EXPECT_EQ(call("{} expected_volume: {}", change, old_id).error_code(),
+              to_integer(ErrorCode::kNameReused));
+  }
+  EXPECT_EQ(call("show_volume <name: 'x'>").volume().size_bytes(), 512U);
+}
+
+TEST_F(DelayedRequestTest, LabelsOutlastALeaderAndAnEarlierChange) {
+  call("create_volumes <volumes <name: 'x' size_bytes: 512 labels: 'a=1'>>");
+  const proto::AdminRequest earlier = begin_change("set_volume_labels <name: 'x' labels: 'a=2'>");
+  call("set_volume_labels <name: 'x' labels: 'a=3' labels: 'b='>");
+  replace_leader();
+  EXPECT_NE(call(earlier).error_code(), 0U);
+  EXPECT_EQ(call("list_volumes <labels: 'a=1'>").volume_page().volumes_size(), 0);
+  EXPECT_EQ(call("list_volumes <labels: 'a=3' labels: 'b='>").volume_page().volumes_size(), 1);
+}
+
 TEST_F(DelayedRequestTest, EachRelativeResizeAddsItsGrowthOnce) {
   constexpr auto kGrow = "resize_volume <name: 'x' size_bytes: 1024 is_relative: true>";
   call(kCreate);

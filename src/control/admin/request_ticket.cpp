@@ -60,7 +60,8 @@ Result<> check_identity(const Volume& volume, const proto::AdminRequest& request
       find_snapshot(volume.get_lineage(), deleted.name(), &proto::VolumeSnapshot::name);
   if (snapshot == nullptr) return {};
   return check_snapshot_id(volume.name + "@" + deleted.name(),
-                           format_snapshot_id(volume.id, *snapshot), deleted.expected_id());
+                           format_snapshot_id(volume.id, snapshot->request_id()),
+                           deleted.expected_id());
 }
 
 }  // namespace

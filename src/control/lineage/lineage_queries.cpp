@@ -83,14 +83,21 @@ Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::
   return parent;
 }
 
-std::string format_snapshot_id(VolumeId volume, const proto::VolumeSnapshot& snapshot) {
-  return fmt::format("{}-{:016x}", volume, snapshot.request_id());
+std::string format_snapshot_id(VolumeId volume, uint64_t request_id) {
+  return fmt::format("{}-{:016x}", volume, request_id);
+}
+
+std::string format_snapshot_id(const proto::ImportedSnapshot& source) {
+  return format_snapshot_id(VolumeId{source.reference().volume()}, source.request_id());
 }
 
 std::string get_snapshot_id(const ClusterState& state, const proto::SnapshotReference& reference) {
   const Volume& volume = *state.volumes.find(VolumeId{reference.volume()});
-  return format_snapshot_id(volume.id, *find_snapshot(volume.get_lineage(), reference.sequence(),
-                                                      &proto::VolumeSnapshot::sequence));
+  const proto::Lineage& lineage = volume.get_lineage();
+  if (lineage.has_import()) return format_snapshot_id(lineage.import());
+  return format_snapshot_id(
+      volume.id,
+      find_snapshot(lineage, reference.sequence(), &proto::VolumeSnapshot::sequence)->request_id());
 }
 
 Result<> check_snapshot_id(std::string_view path, std::string_view id,
@@ -118,7 +125,7 @@ void describe_lineage(const ClusterState& state, const Volume& volume,
   for (const proto::VolumeSnapshot& snapshot : lineage.snapshots()) {
     proto::SnapshotDescription& described = *description.add_snapshots();
     described.set_name(snapshot.name());
-    described.set_id(format_snapshot_id(volume.id, snapshot));
+    described.set_id(format_snapshot_id(volume.id, snapshot.request_id()));
     described.set_size_bytes(snapshot.size_bytes());
     described.set_creation_time(snapshot.creation_time());
     described.set_is_pending(!is_published(snapshot));

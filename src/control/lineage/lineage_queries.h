@@ -27,8 +27,9 @@ Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state, std
 Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::string_view path);
 
 // No two snapshots have the same one.
-std::string format_snapshot_id(VolumeId volume, const proto::VolumeSnapshot& snapshot);
-// `reference` is a result of resolve_snapshot.
+std::string format_snapshot_id(VolumeId volume, uint64_t request_id);
+std::string format_snapshot_id(const proto::ImportedSnapshot& source);
+// `reference` is a result of resolve_snapshot. An import has the id of its source.
 std::string get_snapshot_id(const ClusterState& state, const proto::SnapshotReference& reference);
 // Fails with kNameReused unless `expected_id` is empty or `id`.
 Result<> check_snapshot_id(std::string_view path, std::string_view id,
