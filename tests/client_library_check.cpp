@@ -127,6 +127,43 @@ TEST(ClientLibraryTest, SnapshotsClonesAndRollsBack) {
   client.delete_volume("image");
 }
 
+// With several cells, the volumes and the later clones are in different ones.
+TEST(ClientLibraryTest, AdministersManyVolumesAndClones) {
+  Client client(config_path);
+  Client other_client(config_path);
+  client.create_volume("template", 4096);
+  const std::vector data(4096, std::byte{3});
+  client.attach_volume("template").write(0, data);
+  client.create_snapshot("template@base");
+  for (int index = 0; index < 40; ++index) {
+    const std::string name = "member" + std::to_string(index);
+    client.create_volume(name, 4096);
+    EXPECT_EQ(get_error_code([&] { other_client.clone_snapshot("template@base", name); }),
+              ErrorCode::kAlreadyExists);
+    other_client.delete_volume(name);
+    client.clone_snapshot("template@base", name);
+    other_client.resize_volume(name, 8192);
+    other_client.create_snapshot(name + "@first");
+    client.attach_volume(name).write_zeroes(0, 8192);
+    other_client.roll_back_volume(name + "@first");
+    std::vector<std::byte> result(data.size());
+    other_client.attach_volume(name).read(0, result);
+    EXPECT_EQ(result, data);
+    EXPECT_EQ(client.list_snapshots(name).at(0).size_bytes, 8192);
+    client.delete_snapshot(name + "@first");
+  }
+  int member_count = 0;
+  for (const std::string& name : other_client.list_volumes()) {
+    if (!name.starts_with("member")) continue;
+    other_client.delete_volume(name);
+    ++member_count;
+  }
+  EXPECT_EQ(member_count, 40);
+  client.delete_snapshot("template@base");
+  client.delete_volume("template");
+  EXPECT_EQ(client.list_volumes(), std::vector<std::string>{"disk"});
+}
+
 TEST(ClientLibraryTest, HandsVolumeOverAtTheFirstWrite) {
   Client client(config_path);
   Volume source = client.attach_volume("disk");

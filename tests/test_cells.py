@@ -111,6 +111,9 @@ def test_commands_cover_all_cells(cluster, scratch_directory):
     for cell in CELLS:
         budget = cluster.run_json("status", "--cell", cell)["budget"]
         assert budget["server_bytes_per_second"] == 7 * KIB * KIB
+    wait_until(lambda: [round(entry["zone_share"], 2) for entry in cluster.run_json(
+        "budget", "show")["cells"]] == [0.33] * len(CELLS), "the cells have equal shares")
+    assert cluster.run("budget", "show").stdout.count("33.3%") == len(CELLS)
     key_file = scratch_directory / "viewer.key"
     cluster.run("key", "create", "viewer", "--role", "read-only", "--output", key_file)
     viewer_config = scratch_directory / "viewer.toml"

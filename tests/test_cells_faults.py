@@ -9,8 +9,9 @@ import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
 from gateways import Gateway
-from harness import GATEWAY_NAME, SECTOR, wait_until
+from harness import GATEWAY_NAME, MIB, SECTOR, wait_until
 from nbd_tools import start_qemu, start_qemu_io, try_write
+from raw_nbd import COMMAND_READ, RawClient
 from verified_load import VerifiedLoad
 
 STALL_BOUND_SECONDS = 5
@@ -25,12 +26,13 @@ def cluster(create_cluster):
     return cluster
 
 
-@pytest.mark.parametrize("silent_cell, action", [(0, "pause"), (0, "kill"), (1, "pause")])
-def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action):
+@pytest.mark.parametrize("silent_cell, action, role", [
+    (0, "pause", ""), (0, "kill", ""), (0, "pause", "etcd"), (1, "pause", "")])
+def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action, role):
     other_cell = 1 - silent_cell
     silent_name, other_name = f"disk{silent_cell}", f"disk{other_cell}"
     cluster.create_volume("spare", "64M", "--cell", other_cell)
-    control_names = cluster.get_control_names(silent_cell)
+    control_names = [name for name in cluster.get_control_names(silent_cell) if role in name]
     wait_until(lambda: all(cell["load"]["volume_count"] for cell in cluster.run_json(
         "cell", "list")), "the cells have reported their volumes")
     with VerifiedLoad(cluster, [silent_name]), VerifiedLoad(cluster, [other_name]) as load:
@@ -65,6 +67,32 @@ def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action):
             assert "cell 1: " in cluster.run_failing("server-admin", "ok-to-stop", "--zone=zone-1")
             assert "cell 1: " in cluster.run_failing("upgrade", "status")
         getattr(cluster, "resume" if action == "pause" else "start")(*control_names)
+
+
+@pytest.mark.parametrize("stalled_cell", [0, 1])
+def test_stalled_cell_leaves_gateway_buffers_for_the_other(cluster, exit_stack, stalled_cell):
+    volume_count = 140
+    cluster.run("volume", "create", "stalled", "--count", volume_count, "--size", "1M",
+                "--cell", stalled_cell)
+    stalled_names = [name for name, entry in cluster.get_processes().items()
+                     if entry["cell"] == stalled_cell and name != GATEWAY_NAME]
+    gateway = exit_stack.enter_context(Gateway(cluster, total_buffer="128M"))
+    endpoint = gateway.attach_volume(volume_name=f"disk{1 - stalled_cell}")
+    readers = [exit_stack.enter_context(RawClient(gateway.address)) for _ in range(volume_count)]
+    for index, reader in enumerate(readers):
+        assert reader.open_export(f"stalled{index}")
+    cluster.pause(*stalled_names)
+    exit_stack.callback(cluster.resume, *stalled_names)
+    for reader in readers:
+        reader.send_command(COMMAND_READ, 0, MIB)
+
+    with RawClient(gateway.address) as guest:
+        start_time = time.monotonic()
+        assert guest.open_export(endpoint)
+        for _ in range(5):
+            guest.send_write(0, bytes(4 * MIB))
+            assert guest.receive_error_number() == 0
+        assert time.monotonic() - start_time < STALL_BOUND_SECONDS / 2
 
 
 def test_guests_reconnect_with_only_their_own_cell(cluster):

@@ -3,6 +3,8 @@
 import random
 import subprocess
 
+import pytest
+
 from harness import BUDDY, MIB, REPOSITORY
 from nbd_tools import run_tool
 
@@ -27,10 +29,12 @@ def test_installed_library_builds_and_runs_programs(cluster, scratch_directory):
     assert (failure.returncode, failure.stderr) == (1, "volume 'absent' does not exist\n")
 
 
-def test_threads_callbacks_and_errors(cluster, scratch_directory):
+@pytest.mark.parametrize("cell_count", [1, 2])
+def test_threads_callbacks_and_errors(create_cluster, scratch_directory, cell_count):
+    cluster = create_cluster("--cells", cell_count, "--servers", 6)
     program = scratch_directory / "client_library_check"
     run_tool("c++", "-std=c++20", "-pthread", f"-I{REPOSITORY / 'include'}", "-o", program,
              REPOSITORY / "tests/client_library_check.cpp", f"-L{BUDDY.parent}", "-lbuddy",
              f"-Wl,-rpath,{BUDDY.parent}", "-lgtest")
-    cluster.create_volume("disk")
+    cluster.create_volume("disk", "64M", "--cell", cell_count - 1)
     run_tool(program, cluster.config)

@@ -203,6 +203,7 @@ void add_cell_budget(const proto::BudgetStatus& part, proto::BudgetStatus& budge
   add_budget_uses(part.servers(), *budget.mutable_servers());
   add_budget_uses(part.racks(), *budget.mutable_racks());
   add_budget_uses(part.zones(), *budget.mutable_zones());
+  budget.mutable_cells()->MergeFrom(part.cells());
 }
 
 void finish_status(const proto::CellList& root_view, proto::AdminReply& reply) {

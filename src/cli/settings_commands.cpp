@@ -16,6 +16,21 @@ TableRow format_budget_row(const char* scope, uint64_t bytes_per_second,
           format_rate(busiest.leased_bytes_per_second()), busiest.name()};
 }
 
+void print_cell_shares(const proto::BudgetStatus& budget) {
+  std::vector<TableRow> rows = {{"CELL", "SHARE", "ZONE BUDGET", "USED", "LEASED", "BUSIEST"}};
+  for (const proto::CellShare& cell : budget.cells()) {
+    const double bytes_per_second =
+        cell.zone_share() * static_cast<double>(budget.zone_bytes_per_second());
+    rows.push_back({std::to_string(cell.cell()), fmt::format("{:.1f}%", 100 * cell.zone_share()),
+                    format_rate(static_cast<uint64_t>(bytes_per_second)),
+                    format_rate(cell.busiest_zone().used_bytes_per_second()),
+                    format_rate(cell.busiest_zone().leased_bytes_per_second()),
+                    cell.busiest_zone().name()});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
 class BudgetShowCommand : public AdminCommand {
  protected:
   Result<> execute() override {
@@ -29,6 +44,7 @@ class BudgetShowCommand : public AdminCommand {
                  format_budget_row("server", budget.server_bytes_per_second(), budget.servers()),
                  format_budget_row("rack", budget.rack_bytes_per_second(), budget.racks()),
                  format_budget_row("zone", budget.zone_bytes_per_second(), budget.zones())});
+    if (!budget.cells().empty()) print_cell_shares(budget);
     return check_complete_list(*reply);
   }
 };

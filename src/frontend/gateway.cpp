@@ -45,7 +45,9 @@ class LoopGateway final : public Gateway {
                      runtime, options.max_total_buffer_bytes, options.max_connection_buffer_bytes,
                      options.loop_group != nullptr ? &options.loop_group->memory_totals : nullptr),
                  {}},
-        stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {}
+        stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {
+    if (options.client.cells.size() > 1) context_.memory.limit_each_cell();
+  }
 
   // The destruction of the connections must not continue a shutdown.
   ~LoopGateway() override { on_stopped_ = nullptr; }

@@ -16,7 +16,9 @@ MemoryBudget::Account::Account(MemoryBudget& budget, VolumeId volume,
                                std::function<void()> on_available)
     : budget_(budget),
       volume_(budget.volumes_.try_emplace(volume).first),
+      cell_used_bytes_(budget.totals_.used_bytes_by_cell[to_integer(get_cell(volume))]),
       on_available_(std::move(on_available)) {
+  if (get_cell(volume) != kRootCell) budget.limit_each_cell();
   ++volume_->second.account_count;
 }
 
@@ -37,6 +39,7 @@ bool MemoryBudget::Account::try_reserve(uint64_t size_bytes) {
                      new_used_bytes <= budget_.account_limit_bytes_) {
     used_bytes_ = new_used_bytes;
     volume_->second.used_bytes += size_bytes;
+    cell_used_bytes_ += size_bytes;
     budget_.used_bytes_ += size_bytes;
     set_starved(false);
     return true;
@@ -57,6 +60,7 @@ void MemoryBudget::Account::release(uint64_t size_bytes) {
   CHECK_LE(size_bytes, used_bytes_);
   used_bytes_ -= size_bytes;
   volume_->second.used_bytes -= size_bytes;
+  cell_used_bytes_ -= size_bytes;
   budget_.used_bytes_ -= size_bytes;
   budget_.totals_.used_bytes -= size_bytes;
   if (!budget_.waiting_accounts_.empty()) budget_.notification_timer_->start(Duration::zero());
@@ -74,7 +78,8 @@ bool MemoryBudget::Account::is_blocking_others(uint64_t max_size_bytes) const {
 
 bool MemoryBudget::Account::has_headroom(uint64_t size_bytes, uint64_t new_total_bytes,
                                          bool stays_small) const {
-  const uint64_t headroom_bytes = (volume_->second.used_bytes + size_bytes) / (stays_small ? 4 : 2);
+  uint64_t headroom_bytes = (volume_->second.used_bytes + size_bytes) / (stays_small ? 4 : 2);
+  if (budget_.totals_.has_several_cells) headroom_bytes += (cell_used_bytes_ + size_bytes) / 8;
   return new_total_bytes + headroom_bytes <= budget_.total_limit_bytes_;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <list>
@@ -15,7 +16,8 @@ namespace buddy {
 // second is for light accounts, which hold one reservation or at most 1 MiB. Together, the accounts
 // of one volume take at most 4/5 of what other volumes leave, and 2/3 with reservations above 1
 // MiB. Any number of stalled connections to a volume therefore leave memory for other volumes, and
-// their large requests also for that volume's small ones.
+// their large requests also for that volume's small ones. With several cells, the volumes of one
+// cell take at most 8/9 of what other cells leave.
 class MemoryBudget {
   struct VolumeUsage {
     size_t account_count = 0;
@@ -26,6 +28,8 @@ class MemoryBudget {
  public:
   struct Totals {
     std::atomic<uint64_t> used_bytes = 0;
+    std::array<std::atomic<uint64_t>, kMaxCellCount> used_bytes_by_cell = {};
+    std::atomic<bool> has_several_cells = false;
     // The accounts that hold nothing, and whose last reservation was refused.
     std::atomic<int64_t> starved_account_count = 0;
   };
@@ -56,6 +60,7 @@ class MemoryBudget {
 
     MemoryBudget& budget_;
     const VolumeUsageMap::iterator volume_;
+    std::atomic<uint64_t>& cell_used_bytes_;
     std::function<void()> on_available_;
     uint64_t used_bytes_ = 0;
     bool is_waiting_ = false;
@@ -67,6 +72,8 @@ class MemoryBudget {
   MemoryBudget(Runtime& runtime, uint64_t total_limit_bytes, uint64_t account_limit_bytes,
                Totals* shared_totals = nullptr);
 
+  // An account of a cell other than the root has the same effect.
+  void limit_each_cell() { totals_.has_several_cells = true; }
   uint64_t get_used_bytes() const { return used_bytes_; }
   bool has_waiting_accounts() const { return !waiting_accounts_.empty(); }
 

@@ -649,7 +649,14 @@ proto::BudgetStatus QueryService::describe_budget() {
   budget.set_server_bytes_per_second(state_.settings.server_bytes_per_second());
   budget.set_rack_bytes_per_second(state_.settings.rack_bytes_per_second());
   budget.set_zone_bytes_per_second(state_.settings.zone_bytes_per_second());
-  if (leader_ != nullptr) leader_->planner.describe_budget_use(budget);
+  if (leader_ == nullptr) return budget;
+  leader_->planner.describe_budget_use(budget);
+  if (leader_->cells != nullptr) {
+    proto::CellShare& share = *budget.add_cells();
+    share.set_cell(to_integer(state_.get_cell()));
+    share.set_zone_share(static_cast<double>(state_.zone_share) / kWholeShare);
+    if (!budget.zones().empty()) *share.mutable_busiest_zone() = budget.zones(0);
+  }
   return budget;
 }
 

@@ -136,8 +136,12 @@ ImportService::Import& ImportService::get_import(VolumeId volume) {
 
 void ImportService::review_imports() {
   timer_->start(kReviewInterval);
+  if (context_.work.is_mass_failover()) return;
   // After a restore, an absent server may have a clone.
-  if (context_.work.is_mass_failover() || context_.state.is_restore_unconfirmed) return;
+  if (context_.state.is_restore_unconfirmed) {
+    for (const Volume* volume : list_imports()) get_import(volume->id).is_restored = true;
+    return;
+  }
   const MonotonicTime now = context_.runtime.get_time();
   if (check_ && now >= check_->deadline) check_.reset();
   std::erase_if(imports_, [this](const auto& entry) {
@@ -184,7 +188,7 @@ bool ImportService::discard_if_useless(const Volume& volume) {
   if (has_clone || context_.has_pending_change(volume.id)) return true;
   log_event(LogLevel::kInfo, "import_deleted", "volume={} source={} reason=\"{}\"", volume.name,
             quote_text(source.path()), reason);
-  if (has_failed && !volume.is_unconfirmed) {
+  if (has_failed && !volume.is_unconfirmed && !import.is_restored) {
     recent_replies_[get_key(source)] = {
         now + kFailureLifetime,
         make_error(ErrorCode::kNoSpace, "the last import of {} into cell {} has failed: {}",

@@ -37,6 +37,7 @@ class ImportService {
     MonotonicTime use_time;
     MonotonicTime check_time;
     bool is_source_deleted = false;
+    bool is_restored = false;
   };
 
   // One lookup, on a connection of its own, so that the answer follows the check's start.

@@ -241,7 +241,7 @@ TEST_F(ImportTest, BeginsAgainAfterARestoreOfItsCell) {
   restore(2, backup);
   confirm_restore(2);
   ASSERT_TRUE(cells.run_until([&] { return target.get_state().is_deleted(interrupted); }));
-  cells.run_for(1min);
+  EXPECT_EQ(get_error_message(target.execute_request(imports.get_import_request())), "");
   imports.expect_clone_of_import();
 }
 
@@ -290,6 +290,8 @@ TEST(ImportScheduleTest, ClonesHaveTheTemplatesContentThroughRandomFaults) {
       cells.run_for(2s);
     }
     for (FaultInjector& injector : injectors) injector.stop();
+    // The last request of either cell's faults may pause the budget of both.
+    for (const uint32_t cell : {1, 2}) static_cast<void>(restore_service(cells.get_cell(cell)));
     for (const uint32_t cell : {1, 2}) {
       ASSERT_EQ(get_error_message(cells.get_verdict()), "");
       ASSERT_EQ(get_error_message(restore_service(cells.get_cell(cell))), "");
