@@ -245,6 +245,16 @@ TEST_F(ImportTest, BeginsAgainAfterARestoreOfItsCell) {
   imports.expect_clone_of_import();
 }
 
+TEST_F(ImportTest, BeginsAgainAtOnceAfterARestoreOfABackupThatHasIt) {
+  begin_slow_import();
+  const VolumeId interrupted = imports.find_import()->id;
+  restore(2, take_backup(2));
+  confirm_restore(2);
+  ASSERT_TRUE(cells.run_until([&] { return target.get_state().is_deleted(interrupted); }));
+  EXPECT_EQ(get_error_message(target.execute_request(imports.get_import_request())), "");
+  imports.expect_clone_of_import();
+}
+
 TEST_F(ImportTest, SurvivesRestoresOfBothCells) {
   const std::array backups = {take_backup(1), take_backup(2)};
   begin_slow_import();
