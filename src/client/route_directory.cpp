@@ -240,7 +240,8 @@ void RouteDirectory::handle_frame(Frame& frame) {
 
 void RouteDirectory::handle_standby_frame(Frame& frame) {
   proto::RouteUpdate update;
-  if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) return;
+  if (has_session() || frame.type != FrameType::kRouteUpdate || !frame.decode_message(update))
+    return;
   // A standby has no cluster until it has read the log.
   if (update.routes().empty() || !accept_cluster(update)) return;
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);

@@ -6,6 +6,7 @@
 #include "control/admin/gateway_relay.h"
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
+#include "control/membership/silent_zone_notifier.h"
 #include "control/state/settings.h"
 #include "rpc/rights.h"
 #include "rpc/route_limits.h"
@@ -36,9 +37,7 @@ class ControllerProcess final : public Controller {
               if (is_handling_close_) presence_.handle_closed_connection(disk);
               if (leader_) leader_->handle_disk_change(disk);
             },
-            [this](DiskId disk) {
-              if (leader_) leader_->handle_overdue_heartbeat(disk);
-            },
+            [this](DiskId disk) { handle_overdue_heartbeat(disk); },
             [this](bool has_outage) { log_.set_outage(has_outage); }),
         processes_(runtime, options_, log_, connections_),
         presence_(runtime, log_.get_state(), monitor_),
@@ -102,6 +101,12 @@ class ControllerProcess final : public Controller {
     };
     if (changes == nullptr) return get_state().disks.visit_values(prefetch);
     for (const DiskId id : changes->disks) prefetch(*get_state().disks.find(id));
+  }
+
+  void handle_overdue_heartbeat(DiskId disk) {
+    if (leader_) return leader_->handle_overdue_heartbeat(disk);
+    if (monitor_.get_entry(*get_state().disks.find(disk)).is_zone_silent)
+      silent_zone_notifier_.schedule_notices();
   }
 
   void handle_close(ConnectionId connection) {
@@ -226,6 +231,7 @@ class ControllerProcess final : public Controller {
   ConnectionTable connections_;
   ReplicatedLog log_;
   HeartbeatMonitor monitor_;
+  SilentZoneNotifier silent_zone_notifier_{runtime_, log_.get_state(), monitor_, connections_};
   ProcessRegistry processes_;
   DiskPresence presence_;
   SubscriptionTable subscriptions_{log_.get_state()};

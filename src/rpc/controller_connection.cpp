@@ -141,7 +141,7 @@ class LeaderFollower final : public ControllerConnection {
     const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may destroy this object.
     if (frame.type != FrameType::kLeadership) {
       if (session_ == &link) return handlers->on_frame(frame);
-      if (!has_session() && handlers->on_standby_frame) handlers->on_standby_frame(frame);
+      if (handlers->on_standby_frame) handlers->on_standby_frame(frame);
       return;
     }
     proto::Leadership leadership;

@@ -26,7 +26,7 @@ class ControllerConnection {
     std::function<void(Frame&)> on_frame;
     // Optional. A controller has accepted a new channel. It must not destroy the connection.
     std::function<void(Channel&)> on_connected;
-    // Optional. Frames of any controller while there is no session, other than Leadership.
+    // Optional. Frames of the other controllers, or of any without a session, except Leadership.
     std::function<void(Frame&)> on_standby_frame;
     // Optional. From any controller. It must not destroy the connection.
     std::function<void(const proto::KeyRecords&)> on_revocations;

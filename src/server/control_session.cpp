@@ -24,10 +24,12 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
       incarnation_(runtime.generate_random() | 1),
       batch_timer_(runtime, [this] { send_batch(); }),
       registration_timer_(runtime.create_timer([this] { send_registration(); })),
-      connection_(connect_controllers(runtime, options.controller_addresses, options.credential,
-                                      {.on_session_started = [this] { start_session(); },
-                                       .on_frame = [this](Frame& frame) { handle_frame(frame); },
-                                       .on_revocations = handlers_.on_revocations})) {
+      connection_(connect_controllers(
+          runtime, options.controller_addresses, options.credential,
+          {.on_session_started = [this] { start_session(); },
+           .on_frame = [this](Frame& frame) { handle_frame(frame); },
+           .on_standby_frame = [this](Frame& frame) { handle_standby_frame(frame); },
+           .on_revocations = handlers_.on_revocations})) {
   record_ = load_record(store);
 }
 
@@ -136,7 +138,16 @@ void ControlSession::handle_frame(const Frame& frame) {
   remember_position(message);
   if (message.has_settings()) enable_cluster_version(message.settings().cluster_version());
   batch_timer_.handle_message(message);
+  for (const uint64_t disk : message.silent_zone_disks())
+    handlers_.on_silent_zone_disk(DiskId{disk});
   handlers_.on_message(message);
+}
+
+void ControlSession::handle_standby_frame(const Frame& frame) {
+  proto::ControllerMessage message;
+  if (frame.type != FrameType::kControllerMessage || !frame.decode_message(message)) return;
+  for (const uint64_t disk : message.silent_zone_disks())
+    handlers_.on_silent_zone_disk(DiskId{disk});
 }
 
 void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {

@@ -23,6 +23,8 @@ class ControlSession {
     // A session began. Orders and leases of the previous one are void.
     std::function<void()> on_session_started;
     std::function<void(const proto::ControllerMessage&)> on_message;
+    // Any controller has found the zone of this peer silent.
+    std::function<void(DiskId)> on_silent_zone_disk;
     std::function<void(StoreDisposal, const std::string& reason)> on_rejected;
     // Adds the server's state to a heartbeat, and to a batch that is about to leave.
     std::function<void(proto::Heartbeat&)> complete_heartbeat;
@@ -78,6 +80,7 @@ class ControlSession {
   void send_registration();
   void send_batch();
   void handle_frame(const Frame& frame);
+  void handle_standby_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
   void enable_cluster_version(ClusterVersion version);
   void remember_position(const proto::ControllerMessage& message);

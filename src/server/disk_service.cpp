@@ -232,6 +232,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   return {.on_session_started = on_session_started,
           .on_message = [this](const auto& message) { handle_controller_message(message); },
+          .on_silent_zone_disk = [this](DiskId disk) { links_.suspect_peer(disk); },
           .on_rejected = std::bind_front(&DiskService::reject_store, this),
           .complete_heartbeat = complete_heartbeat,
           .complete_batch = complete_batch,
@@ -266,7 +267,6 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     update_fill_port();
   }
   for (const uint64_t disk : message.overdue_disks()) links_.probe_peer(DiskId{disk});
-  for (const uint64_t disk : message.silent_zone_disks()) links_.suspect_peer(DiskId{disk});
   replicas_.handle_controller_message(message);
   if (message.has_register_reply()) {
     replicas_.get_scheduler().set_registered(true);

@@ -17,6 +17,11 @@ constexpr uint64_t kMaxPageRecords = 64;
 class SimulatedLog::Client final : public DurableLog {
  public:
   Client(SimulatedLog& log, SimulatedHost& host) : log_(log), host_(host) {}
+  ~Client() override { Client::set_urgent(false); }
+
+  void set_urgent(bool is_urgent) override {
+    log_.urgent_client_count_ += int{is_urgent} - int{std::exchange(is_urgent_, is_urgent)};
+  }
 
   void read(uint64_t first_index, Callback<LogPage> callback) override {
     call<LogPage>([&log = log_, first_index] { return log.read_page(first_index); },
@@ -89,6 +94,7 @@ class SimulatedLog::Client final : public DurableLog {
 
   SimulatedLog& log_;
   SimulatedHost& host_;
+  bool is_urgent_ = false;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 

@@ -61,6 +61,8 @@ class SimulatedLog {
     append_observer_ = std::move(observer);
   }
 
+  // Whether a client has asked for fast elections. They take no less time here.
+  bool is_urgent() const { return urgent_client_count_ > 0; }
   const State& get_state() const { return state_; }
   // Rolls the log back to a copy of an earlier state.
   void restore_state(State state) { state_ = std::move(state); }
@@ -80,6 +82,7 @@ class SimulatedLog {
   State state_;
   std::set<size_t> unreachable_host_indexes_;
   std::vector<const SimulatedHost*> members_;
+  int urgent_client_count_ = 0;
   size_t leader_index_ = 0;
   Duration election_end_time_{};
   Duration leader_start_time_{};

@@ -63,8 +63,8 @@ class ReplicatedLog {
   uint64_t get_append_count() const { return append_count_; }
   HeartbeatSummary summarize_heartbeats() const;
 
-  // See HeartbeatMonitor::has_outage.
-  void set_outage(bool has_outage) { log_->set_urgent(has_outage); }
+  // See HeartbeatMonitor's `on_outage`.
+  void set_outage(bool is_likely) { log_->set_urgent(is_likely); }
   void record_leader_heartbeat(uint64_t term);
   // A server has followed a leader of `term`, and ignores those of lower terms. So it never
   // registers with a leader on a rolled-back log, and this is the only evidence of the rollback.

@@ -235,7 +235,9 @@ void HeartbeatMonitor::check_timeouts() {
   }
   mark_silent_zones(now);
   if (!is_leader_ && size_t{reachable_count_} * 2 < entries_.size()) expire_current_losses();
-  if (has_outage() != had_outage_) on_outage_(had_outage_ = !had_outage_);
+  const bool is_outage_likely = std::ranges::any_of(zones_, &Zone::is_suspected) || has_outage();
+  if (std::exchange(was_outage_likely_, is_outage_likely) != is_outage_likely)
+    on_outage_(is_outage_likely);
   timer_->start(kCheckInterval);
 }
 
@@ -268,6 +270,8 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
     if (total.late_count - counts.late_count >= total.timely_count - counts.timely_count)
       zone.progress_time = now;
     const Duration silence = now - zone.progress_time;
+    zone.is_suspected = silence >= kZoneTimeout / 2 && counts.late_count >= kMinLateServerCount &&
+                        !is_bug_seeded("log_election_awaits_silent_zone");
     zone.is_late = silence >= kZoneTimeout &&
                    counts.late_count >= std::max(counts.timely_count, kMinLateServerCount);
     if (!zone.is_late || silence < kZoneTimeout + zone.estimator.get_timeout()) continue;

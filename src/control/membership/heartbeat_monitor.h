@@ -40,7 +40,8 @@ class HeartbeatMonitor {
   };
 
   // `on_changed` reports changes of is_reachable and condition. `on_overdue` reports each
-  // overdue heartbeat of a reachable disk once. `on_outage` reports changes of has_outage.
+  // overdue heartbeat of a reachable disk once. `on_outage` reports whether
+  // there is an outage, or a zone seems to be falling silent.
   HeartbeatMonitor(Runtime& runtime, const ClusterState& state, const ConnectionTable& connections,
                    std::function<void(DiskId)> on_changed, std::function<void(DiskId)> on_overdue,
                    std::function<void(bool)> on_outage);
@@ -86,6 +87,8 @@ class HeartbeatMonitor {
     bool has_partial_outage = false;
     // When it was last heard, or most servers outside it were late too.
     MonotonicTime progress_time{};
+    // Half of the shortest time after which it counts as silent has passed.
+    bool is_suspected = false;
     // It would be silent without the timeout of `estimator`.
     bool is_late = false;
     // Of the delays of the heartbeats that have arrived while the zone was late.
@@ -110,7 +113,7 @@ class HeartbeatMonitor {
   std::vector<Zone> zones_;  // By Server::zone_index.
   uint32_t reachable_count_ = 0;
   bool is_leader_ = false;
-  bool had_outage_ = false;
+  bool was_outage_likely_ = false;
   MonotonicTime check_time_;
   std::unique_ptr<Timer> timer_;
 };

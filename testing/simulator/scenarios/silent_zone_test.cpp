@@ -6,8 +6,8 @@ namespace {
 class SilentZoneTest : public RegressionTest {
  protected:
   // Leaves every adaptive timeout near its maximum.
-  void start_cluster_after_delays(uint64_t seed) {
-    ClusterOptions options = make_options(900, /*server_count=*/9);
+  void start_cluster_after_delays(uint64_t seed, uint32_t server_count = 9) {
+    ClusterOptions options = make_options(900, server_count);
     options.seed = seed;
     start_cluster(options);
     const Epoch epoch = get_epoch();
@@ -37,6 +37,34 @@ TEST_F(SilentZoneTest, FailoverWaitsForNoAdaptiveTimeout) {
     for (SimulatedServer* server : list_zone_servers(seed % 2 == 0 ? *old_primary : *old_buddy))
       cluster->isolate_process(*server);
     EXPECT_LT(measure_write(3) / 1ms, 300) << "seed=" << seed;
+  }
+}
+
+TEST_F(SilentZoneTest, MemberReportsItsLinkBeforeTheLeaderIsReplaced) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    start_cluster_after_delays(seed);
+    cluster->find_leader()->get_host().pause();
+    cluster->get_log().start_election(1s);
+    for (SimulatedServer* server : list_zone_servers(*old_buddy)) cluster->isolate_process(*server);
+    const Duration cut_time = cluster->get_world().get_time();
+    Duration report_delay = 1h;
+    cluster->add_step_trigger(ProtocolStep::kPartnerRequest, 0s, [&](auto&, auto&) {
+      report_delay = cluster->get_world().get_time() - cut_time;
+    });
+    measure_write(3);
+    EXPECT_LT(report_delay / 1ms, 350) << "seed=" << seed;
+  }
+}
+
+// LeaderWatchdog needs 100 ms to find etcd's leader silent, and should not wait any longer.
+TEST_F(SilentZoneTest, LogIsUrgentWithin125MillisecondsButNotForOneServer) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    start_cluster_after_delays(seed, /*server_count=*/36);
+    const auto is_urgent = [&] { return cluster->get_log().is_urgent(); };
+    cluster->isolate_process(*old_buddy);
+    EXPECT_FALSE(cluster->run_until(is_urgent, 3s)) << "seed=" << seed;
+    for (SimulatedServer* server : list_zone_servers(*old_buddy)) cluster->isolate_process(*server);
+    EXPECT_TRUE(cluster->run_until(is_urgent, 125ms)) << "seed=" << seed;
   }
 }
 
