@@ -2,20 +2,23 @@
 
 #include <algorithm>
 
+#include "control/outliers/peer_comparison.h"
+
 namespace buddy {
 namespace {
 
 // Long enough for the slowest indicator, and for the volumes to leave.
 constexpr Duration kMaxDuration = 55s;
 
+void set_max_latency(SimulatedDisk& disk, Duration latency) {
+  DiskConditions conditions = disk.get_conditions();
+  conditions.maximum_latency = latency;
+  disk.set_conditions(conditions);
+}
+
 FaultRepair slow_down_disk(SimulatedDisk& disk, Random& random) {
-  const auto set_latency = [&disk](Duration latency) {
-    DiskConditions conditions = disk.get_conditions();
-    conditions.maximum_latency = latency;
-    disk.set_conditions(conditions);
-  };
-  set_latency(random.generate_between(60ms, 95ms));
-  return [set_latency] { set_latency(DiskConditions{}.maximum_latency); };
+  set_max_latency(disk, random.generate_between(60ms, 95ms));
+  return [&disk] { set_max_latency(disk, DiskConditions{}.maximum_latency); };
 }
 
 FaultRepair degrade_links(SimulatedCluster& cluster, const SimulatedHost& host, Random& random) {
@@ -66,6 +69,18 @@ FaultRepair run_gray_fault(SimulatedCluster& cluster) {
     break;
   }
   return repair;
+}
+
+void repair_outlier_disks(SimulatedCluster& cluster) {
+  std::vector<SimulatedDisk*> slow_disks;
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    SimulatedDisk& disk = server.get_host().get_disk();
+    if (!server.is_destroyed() &&
+        disk.get_conditions().maximum_latency > DiskConditions{}.maximum_latency)
+      slow_disks.push_back(&disk);
+  }
+  if (slow_disks.size() > compute_max_outlier_count(cluster.get_servers().size())) return;
+  for (SimulatedDisk* disk : slow_disks) set_max_latency(*disk, DiskConditions{}.maximum_latency);
 }
 
 }  // namespace buddy

@@ -9,4 +9,8 @@ namespace buddy {
 // are too short for that. The cluster has a volume.
 FaultRepair run_gray_fault(SimulatedCluster& cluster);
 
+// A schedule's slower model of disk is a fault if too few servers have it, and then keeps their
+// volumes away for server_wait_seconds. This gives those servers the faster model.
+void repair_outlier_disks(SimulatedCluster& cluster);
+
 }  // namespace buddy

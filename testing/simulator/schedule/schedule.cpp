@@ -244,6 +244,7 @@ Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& serve
 
 Result<> restore_service(SimulatedCluster& cluster) {
   for (SimulatedProcess* process : cluster.list_processes()) process->start();
+  repair_outlier_disks(cluster);
   if (!finish_pending_requests(cluster)) {
     return make_violation("convergence: an administrative request is never answered");
   }
