@@ -145,6 +145,9 @@ FaultRepair detach_writer(const FaultTarget& target) {
     const proto::Attachment* writer =
         result ? find_by_role(result->table(), proto::Attachment::WRITER) : nullptr;
     if (writer == nullptr) return;
+    // The history would take the successor for fenced too, although it becomes the writer.
+    if (find_by_role(result->table(), proto::Attachment::SUCCESSOR) != nullptr)
+      return client.change_attachments(name, make_detach(writer->name()), [](const auto&) {});
     client.change_attachments(
         name, make_detach(writer->name()),
         [&observations, id,
