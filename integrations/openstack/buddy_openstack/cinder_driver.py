@@ -3,7 +3,7 @@
 import logging
 from typing import Any, Optional
 
-from cinder import exception  # type: ignore[import]
+from cinder import exception, utils  # type: ignore[import]
 from cinder.image import image_utils  # type: ignore[import]
 from cinder.volume import configuration, driver, volume_types, volume_utils  # type: ignore[import]
 from oslo_config import cfg  # type: ignore[import]
@@ -134,9 +134,14 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
                              image_meta: Json) -> None:
         with image_utils.temporary_file() as path:
             with self._backend.open_export(volume.name, self._get_image_gateway(), True) as uri:
-                image_utils.convert_image(uri, path, "raw", src_format="raw", run_as_root=False)
+                utils.execute("qemu-img", "convert", "-f", "raw", "-O", "raw", uri, path)
             volume_utils.upload_volume(context, image_service, image_meta, path, volume,
                                        run_as_root=False)
+
+    def create_export(self, context: Any, volume: Any, connector: Optional[Json] = None) -> None:
+        """Does nothing, because an export exists only as part of an attachment."""
+
+    ensure_export = remove_export = create_export
 
     def initialize_connection(self, volume: Any, connector: Json) -> Json:
         host = connector["host"]

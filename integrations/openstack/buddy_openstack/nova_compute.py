@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """nova-compute with Buddy's volume driver. It takes the same arguments."""
 
 from nova.cmd import compute  # type: ignore[import]  # First, because it sets up eventlet.

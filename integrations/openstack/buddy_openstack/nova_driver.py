@@ -33,23 +33,26 @@ def make_vhost_user_source(path: str) -> Any:
     return source
 
 
-class GuestDisk(config.LibvirtConfigGuestDisk):  # type: ignore[misc]
-    """Adds the <source> elements that Nova can neither write nor read, as it must for a detach."""
+def add_source_elements(disk_class: Any) -> None:
+    """Makes Nova's disks keep the <source> elements that it can neither write nor read.
 
-    source_protocol: Any
-    source_element: Any = None
+    It detaches a disk with the XML that it has parsed and formatted again.
+    """
+    parse_dom, format_dom = disk_class.parse_dom, disk_class.format_dom
 
-    def parse_dom(self, xmldoc: Any) -> None:
-        super().parse_dom(xmldoc)
-        if self.source_type == VHOST_USER or self.source_protocol == "nbd":
-            self.source_element = xmldoc.find("source")
-            self.source_protocol = None
+    def parse_disk(disk: Any, element: Any) -> None:
+        parse_dom(disk, element)
+        if disk.source_type == VHOST_USER or disk.source_protocol == "nbd":
+            disk.source_element, disk.source_protocol = element.find("source"), None
 
-    def format_dom(self) -> Any:
-        disk = super().format_dom()
-        if self.source_element is not None:
-            disk.find("target").addprevious(copy.deepcopy(self.source_element))
-        return disk
+    def format_disk(disk: Any) -> Any:
+        element = format_dom(disk)
+        if disk.source_element is not None:
+            element.find("target").addprevious(copy.deepcopy(disk.source_element))
+        return element
+
+    disk_class.source_element = None
+    disk_class.parse_dom, disk_class.format_dom = parse_disk, format_disk
 
 
 class BuddyVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
@@ -85,7 +88,7 @@ class BuddyVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
             disk.source_element = make_nbd_source(data["secret"])
             return disk
         # libvirt refuses every other property of such a disk. The gateway enforces read-only.
-        plain = GuestDisk()
+        plain = config.LibvirtConfigGuestDisk()
         for name in ("source_device", "driver_name", "driver_format", "target_dev", "target_bus"):
             setattr(plain, name, getattr(disk, name))
         plain.source_type = VHOST_USER
@@ -96,4 +99,4 @@ class BuddyVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
 def register_driver() -> None:
     """Nova has no plug-in interface for volume drivers."""
     driver.VOLUME_DRIVERS["buddy"] = f"{__name__}.{BuddyVolumeDriver.__name__}"
-    config.LibvirtConfigGuestDisk = GuestDisk
+    add_source_elements(config.LibvirtConfigGuestDisk)
