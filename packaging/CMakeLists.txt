@@ -8,6 +8,10 @@ install(PROGRAMS systemd/buddy-mount-generator DESTINATION lib/systemd/system-ge
 install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)
 install(FILES prometheus/alerts.yml topology.toml DESTINATION share/buddy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+set(driver_directory ${PROJECT_SOURCE_DIR}/integrations/openstack/buddy_openstack)
+install(DIRECTORY ${driver_directory} DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
+install(PROGRAMS ${driver_directory}/nova_compute.py TYPE BIN RENAME buddy-nova-compute)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -8,6 +8,7 @@ import re
 import shlex
 import shutil
 import subprocess
+import sys
 
 import nbd
 
@@ -76,13 +77,14 @@ def test_init_gives_each_host_only_its_keys_and_keeps_them(scratch_directory):
 
 
 def format_topology(directory):
-    """Three hosts with a controller and two servers each, and a fourth with a gateway."""
+    """Three hosts with a controller and two servers each, and two with a gateway and an API."""
     network = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
     text = f'[defaults]\ndata_directory = "{directory}/{{name}}"\nmetrics_host = "{{host}}"\n'
     text += 'dashboard_host = "{host}"\n'
     for number, zone in enumerate(ZONES, 1):
         location = f'host = "{network}.{number}"\nzone = "{zone}"\n'
         text += f'[[controller]]\n{location}[[server]]\n{location}rack = "{zone}1"\ncount = 2\n'
+    text += f'[[api]]\nhost = "{network}.5"\n'
     return text + f'[[gateway]]\nhost = "{network}.4"\nlisten = ["unix:{directory}/nbd.sock"]\n'
 
 
@@ -129,6 +131,27 @@ def test_debian_package_runs_a_generated_deployment(scratch_directory):
         handle.pwrite(SECTOR, 0)
         daemons[volume["primary"]].kill()
         assert handle.pread(512, 0) == SECTOR
+
+        key_path = scratch_directory / "nova.key"
+        run_installed("key", "create", "nova", "--role", "orchestrator", "--output", key_path)
+        url = f"https://{processes[-1]['host']}:7080"
+        authority_path = scratch_directory / "output/credentials/api-tls/authority.crt"
+        assert run_tool(
+            "env", f"PYTHONPATH={root}/usr/lib/python3/dist-packages", sys.executable, "-c",
+            "import sys; from buddy_openstack.client import ApiClient; "
+            "client = ApiClient(sys.argv[1:2], *sys.argv[2:], 60); "
+            "print(client.call('GET', ['volumes', 'disk'])['id'])",
+            url, key_path, authority_path) == f"{volume['id']}\n"
+
+    page = (root / "usr/share/doc/buddy/docs/api.md").read_text()
+    example = re.search("```sh\n(.*?)```", page, re.DOTALL)[1]
+    directory = scratch_directory / "example"
+    try:
+        output = run_tool("env", f"PATH={root}/usr/bin:{os.environ['PATH']}", "bash", "-euo",
+                          "pipefail", "-c", example.replace("/tmp/buddy", str(directory)))
+    finally:
+        run_installed("cluster", "down", "--dir", directory, check=False)
+    assert '"next_cursor":null' in output and "read 1048576/1048576" in output
 
 
 def test_cmake_install_runs_a_cluster(create_cluster, scratch_directory):
