@@ -12,7 +12,7 @@ from urllib.parse import urlencode, urlsplit
 
 import jsonschema
 
-from harness import MIB, REPOSITORY
+from harness import GATEWAY_NAME, MIB, REPOSITORY
 
 DESCRIPTION = json.loads((REPOSITORY / "src/api/openapi.json").read_text())
 ERROR_STATUSES = {
@@ -119,7 +119,7 @@ class Api:
 
     def attach_volume(self, volume, name, **fields):
         return self.call("PUT", f"/volumes/{volume['name']}/attachments/{name}",
-                         {"volume_id": volume["id"], **fields})
+                         {"volume_id": volume["id"], "gateway": GATEWAY_NAME, **fields})
 
     def list_names(self, **query):
         """Follows the cursors, and returns the names of each page."""

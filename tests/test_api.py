@@ -56,6 +56,7 @@ def test_creation_is_idempotent_only_for_an_equal_volume(cluster, api):
     assert created.body["id"] == repeated.body["id"] == str(cluster.get_volume("disk")["id"])
     assert created.body["labels"] == body["labels"]
     assert cluster.get_volume("disk")["labels"] == ["tenant=a b", "vm="]
+    assert api.list_names(label="tenant=a b") == [["disk"]]
     for field, value in {"size_bytes": 2 * MIB, "labels": {}, "limits": {},
                          "preferred_zone": "zone-1"}.items():
         refusal = api.send("PUT", "/volumes/disk", {**body, field: value})
@@ -141,8 +142,8 @@ def test_delayed_requests_do_not_reach_a_later_attachment(api):
     assert api.attach_volume(volume, "vm", replace=old["id"]) == new
     assert api.send("DELETE", "/volumes/disk/attachments/vm", id=old["id"]).code == "name_reused"
     for field, code in {"replace": "attached", "migrate_from": "not_found"}.items():
-        assert api.send("PUT", "/volumes/disk/attachments/other",
-                        {"volume_id": volume["id"], field: old["id"]}).code == code
+        body = {"volume_id": volume["id"], "gateway": GATEWAY_NAME, field: old["id"]}
+        assert api.send("PUT", "/volumes/disk/attachments/other", body).code == code
     assert api.send("DELETE", "/volumes/disk/attachments/mv", id=new["id"]).status == 400
     assert get_roles(api) == {"vm": "writer"}
     # The table remembers only a few ended names, and the id needs none.
@@ -213,7 +214,8 @@ def test_concurrent_duplicates_all_succeed(api):
         volume = send_duplicates("PUT", "disk", {"size_bytes": MIB})
         send_duplicates("PATCH", "disk", {"size_bytes": 2 * MIB, "labels": {"a": "b"},
                                           "limits": {"max_bytes_per_second": MIB}}, id=volume["id"])
-        attachment = send_duplicates("PUT", "disk/attachments/vm", {"volume_id": volume["id"]})
+        attachment = send_duplicates("PUT", "disk/attachments/vm",
+                                     {"volume_id": volume["id"], "gateway": GATEWAY_NAME})
         snapshot = send_duplicates("PUT", "disk/snapshots/s", {"volume_id": volume["id"]})
         send_duplicates("DELETE", "disk/snapshots/s", id=snapshot["id"])
         send_duplicates("DELETE", "disk/attachments/vm", id=attachment["id"])

@@ -70,6 +70,7 @@ def test_bad_requests_name_their_fault(cluster):
     for body, expected in [
             (b"", "not JSON"), (b'{"size_bytes": 1e999}', "not JSON"), (b"\xff", "not JSON"),
             (b"[" * 20000 + b"]" * 20000, "levels"), ([], "expected a JSON object"),
+            ({"labels": dict.fromkeys(range(5000), "")}, "elements"),
             ({}, "size_bytes or source"), ({"size": MIB}, "unknown field 'size'"),
             ({"size_bytes": "1G"}, "size_bytes is '1G'"), ({"size_bytes": -512}, "-512"),
             ({"size_bytes": 512.5}, "512.5"), ({"size_bytes": 2**64}, "expected an integer"),

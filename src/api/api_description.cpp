@@ -10,8 +10,9 @@
 namespace buddy {
 namespace {
 
-// Copying and comparing JSON values is recursive.
+// Copying a JSON value is recursive, and adding a key to an object is linear.
 constexpr int kMaxBodyDepth = 8;
+constexpr int kMaxBodyElementCount = 2000;
 
 template <typename... Arguments>
 tl::unexpected<Error> refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -137,18 +138,22 @@ Result<ApiJson> ApiDescription::parse_body(const ApiJson& operation,
     if (text.empty()) return ApiJson::object();
     return refuse("{} takes no body", operation["operationId"].get<std::string>());
   }
-  bool is_too_deep = false;
-  const auto limit_depth = [&](int depth, ApiJson::parse_event_t, const ApiJson&) {
-    is_too_deep = is_too_deep || depth > kMaxBodyDepth;
-    return !is_too_deep;
+  bool is_too_large = false;
+  int element_count = 0;
+  const auto limit_size = [&](int depth, ApiJson::parse_event_t, const ApiJson&) {
+    is_too_large = is_too_large || depth > kMaxBodyDepth || ++element_count > kMaxBodyElementCount;
+    return !is_too_large;
   };
   ApiJson body;
   try {
-    body = ApiJson::parse(text, limit_depth);
+    body = ApiJson::parse(text, limit_size);
   } catch (const ApiJson::exception& error) {
     return refuse("the body is not JSON: {:.200}", error.what());
   }
-  if (is_too_deep) return refuse("the body has more than {} levels", kMaxBodyDepth);
+  if (is_too_large) {
+    return refuse("the body has more than {} levels or {} elements", kMaxBodyDepth,
+                  kMaxBodyElementCount);
+  }
   RETURN_IF_ERROR(validate_value(
       "body", body, operation["requestBody"]["content"]["application/json"]["schema"]));
   return body;

@@ -22,6 +22,8 @@ ApiJson describe_volume(const Volume& volume) {
     labels[label.substr(0, separator)] = label.substr(separator + 1);
   }
   ApiJson json = ApiJson::object();
+  // Growing the object would copy its values, which dominates the time of a page.
+  json.get_ref<ApiJson::object_t&>().reserve(proto::VolumeDescription::descriptor()->field_count());
   json["name"] = volume.name();
   json["id"] = std::to_string(volume.id());
   json["size_bytes"] = volume.size_bytes();

@@ -64,13 +64,12 @@ Result<> run_api(const ApiConfig& config) {
   auto server =
       open_https_server(config.https, std::bind_front(&ApiService::handle_request, &service));
   RETURN_IF_ERROR(server);
-  return run_daemon_loop(
-      loop, config, {{"/metrics", make_collector(service)}},
-      [&] { (*server)->shut_down([&] { loop.stop(); }); },
-      [&] {
-        (*server)->start_serving();
-        return true;
-      });
+  // What the last requests have posted runs first.
+  const auto shut_down = [&] { (*server)->shut_down([&] { loop.post([&] { loop.stop(); }); }); };
+  return run_daemon_loop(loop, config, {{"/metrics", make_collector(service)}}, shut_down, [&] {
+    (*server)->start_serving();
+    return true;
+  });
 }
 
 }  // namespace buddy
