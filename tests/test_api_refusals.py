@@ -38,7 +38,7 @@ def test_tokens_have_their_keys_role_name_and_lifetime(cluster, create_cluster):
     nova = create_client(cluster, "nova", "orchestrator")
     monitor = create_client(cluster, "monitor", "read-only")
     volume = nova.create_volume("disk")
-    nova.attach_volume(volume, "vm")
+    attachment = nova.attach_volume(volume, "vm")
     wait_until(lambda: "admin_change key=nova" in read_logs(cluster, "controller-*.log") and
                "admin_change key=nova" in read_logs(cluster, "server-*.log"), "both are logged")
     assert monitor.call("GET", "/volumes/disk/attachments")["attachments"][0]["name"] == "vm"
@@ -53,6 +53,7 @@ def test_tokens_have_their_keys_role_name_and_lifetime(cluster, create_cluster):
             "unauthenticated", "Bearer")
 
     cluster.run("key", "revoke", "nova")
+    assert nova.send("DELETE", "/volumes/disk/attachments/vm", id=attachment["id"]).status == 401
     assert nova.send("DELETE", "/volumes/disk", id=volume["id"], force="true").status == 401
     assert "revoked" in nova.send("GET", "/volumes").body["error"]["message"]
     assert monitor.list_names() == [["disk"]]

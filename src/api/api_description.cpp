@@ -93,7 +93,7 @@ tl::expected<ParsedRequest, HttpsResponse> ApiDescription::parse_request(
 }
 
 const ApiJson& ApiDescription::resolve_reference(const ApiJson& object) const {
-  if (!object.contains("$ref")) return object;
+  if (!object.contains("$ref")) return object;  // NOLINT(bugprone-return-const-ref-from-parameter)
   return document_.at(ApiJson::json_pointer(object["$ref"].get<std::string>().substr(1)));
 }
 

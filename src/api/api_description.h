@@ -31,6 +31,7 @@ class ApiDescription {
   tl::expected<ParsedRequest, HttpsResponse> parse_request(const HttpsRequest& request) const;
 
  private:
+  // `object` is a part of the document.
   const ApiJson& resolve_reference(const ApiJson& object) const;
   Result<> add_query_value(const ApiJson& operation, const std::string& name,
                            const std::string& text, ApiJson& parameters) const;

@@ -80,8 +80,8 @@ HttpsResponse ApiService::admit_request(const HttpsRequest& request) {
 HttpsResponse ApiService::run_operation(const ParsedRequest& request, KeySession& session) {
   AdminClient client(loop_, *session.admin);
   client.set_deadline(kRequestTimeout);
-  const Result<ApiReply> reply =
-      operations_.at(request.operation_id)({client, request.parameters, request.body, scan_mutex_});
+  const Result<ApiReply> reply = operations_.at(request.operation_id)(
+      {client, request.parameters, request.body, scan_mutex_, session.is_accepted});
   if (!reply) return make_error_response(reply.error());
   if (reply->body.is_null()) return {reply->status};
   return {reply->status, reply->body.dump(-1, ' ', false, ApiJson::error_handler_t::replace)};

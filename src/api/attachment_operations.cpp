@@ -64,7 +64,7 @@ Result<proto::AttachmentChange::Attach> make_attach_request(const std::string& n
     if (!body.contains(field)) continue;
     const Result<AttachmentId> id = parse_attachment_id(body[field]);
     RETURN_IF_ERROR(id);
-    if (id->volume_id != body["volume_id"]) {
+    if (id->volume_id != body.value("volume_id", "")) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is {}, which is an attachment of another volume than volume_id", field,
                         quote_text(body[field].get<std::string>()));
@@ -104,6 +104,8 @@ Result<ApiReply> delete_attachment(const ApiCall& call) {
     return make_error(ErrorCode::kInvalidArgument, "the id is that of attachment {}, not of {}",
                       quote_text(id->name), quote_text(name));
   }
+  // The client of the primary would take a refused key for an outage.
+  RETURN_IF_ERROR(call.client.show_volume(call.parameters["volume"]));
   proto::AttachmentChange change;
   change.mutable_detach()->set_name(id->name);
   change.mutable_detach()->set_creation_version(id->creation_version);

@@ -135,7 +135,7 @@ class BeastServer final : public HttpsServer {
   asio::awaitable<void> serve_connection(StreamList::iterator stream) {
     beast::tcp_stream& connection = get_lowest_layer(*stream);
     beast::error_code error;
-    connection.socket().set_option(Tcp::no_delay(true), error);
+    error = connection.socket().set_option(Tcp::no_delay(true), error);
     const std::string peer_host = connection.socket().remote_endpoint(error).address().to_string();
     connection.expires_after(kTransferTimeout);
     std::tie(error) = co_await stream->async_handshake(asio::ssl::stream_base::server, kAwait);
@@ -143,7 +143,7 @@ class BeastServer final : public HttpsServer {
     for (bool is_open = !error; is_open && acceptor_.is_open();)
       is_open = co_await serve_request(stream, input, peer_host);
 
-    connection.socket().shutdown(Tcp::socket::shutdown_send, error);
+    error = connection.socket().shutdown(Tcp::socket::shutdown_send, error);
     connection.expires_after(kLingerTimeout);
     input.clear();
     while (!error && acceptor_.is_open()) {

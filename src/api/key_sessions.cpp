@@ -52,7 +52,8 @@ tl::expected<std::shared_ptr<KeySession>, HttpsResponse> KeySessions::begin_requ
   if (entry == sessions_.end()) {
     if (!try_admit_session(peer_host))
       return make_rate_refusal("too many requests have had a token that is new or invalid");
-    const auto session = std::make_shared<KeySession>(KeySession{key});
+    const auto session = std::make_shared<KeySession>();
+    session->key = key;
     session->limiter.set_rate(requests_per_second_);
     entry = sessions_.emplace(encoded_key, session).first;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -12,8 +13,8 @@ namespace buddy {
 // The connections to the cluster with one caller's key.
 struct KeySession {
   Key key;
-  std::unique_ptr<ClusterAdmin> admin;  // Null while the session is idle.
-  bool is_accepted = false;             // By a controller.
+  std::unique_ptr<ClusterAdmin> admin;    // Null while the session is idle.
+  std::atomic<bool> is_accepted = false;  // By a controller.
   RateLimiter limiter;
   size_t running_count = 0;
   MonotonicTime last_use_time;

@@ -14,6 +14,12 @@ constexpr Duration kDuplicatePollInterval = 20ms;
 }  // namespace
 
 Result<proto::AdminReply> ApiCall::scan_cluster(const proto::AdminRequest& request) const {
+  // An invalid key must not hold the mutex while it awaits its refusal.
+  if (!is_key_accepted) {
+    proto::AdminRequest probe;
+    probe.mutable_get_budget();
+    RETURN_IF_ERROR(client.call_available_cells(probe));
+  }
   const std::unique_lock lock(scan_mutex, kScanWaitTimeout);
   if (!lock) return make_error(ErrorCode::kUnavailable, "too many lists are being read");
   return client.call_available_cells(request);

@@ -18,6 +18,7 @@ struct ApiCall {
   const ApiJson& parameters;
   const ApiJson& body;
   std::timed_mutex& scan_mutex;
+  bool is_key_accepted = false;  // By a controller, in an earlier request.
 
   // Like AdminClient::call_available_cells, for a request whose cost grows with the cluster. The
   // daemon sends one at a time, so no number of them keeps a leader from its failovers.

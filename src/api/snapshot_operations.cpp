@@ -18,7 +18,7 @@ Result<std::optional<Snapshot>> fetch_snapshot(const ApiCall& call) {
   const auto volume = call.client.show_volume(call.parameters["volume"]);
   RETURN_IF_ERROR(volume);
   for (const Snapshot& snapshot : volume->snapshots()) {
-    if (snapshot.name() == call.parameters["snapshot"]) return snapshot;
+    if (snapshot.name() == call.parameters.value("snapshot", "")) return snapshot;
   }
   return std::nullopt;
 }
