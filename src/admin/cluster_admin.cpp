@@ -28,6 +28,8 @@ std::string get_subject_volume(const Request& request) {
       return request.list_guests().name();
     case Request::kResizeVolume:
       return request.resize_volume().name();
+    case Request::kMoveVolume:
+      return request.move_volume().name();
     case Request::kDeleteVolume:
       return request.delete_volume().name();
     case Request::kSetVolumeLimits:
@@ -64,6 +66,7 @@ Scope get_scope(const Request& request) {
     // Without a name, these only get their error.
     case Request::kShowVolume:
     case Request::kResizeVolume:
+    case Request::kMoveVolume:
     case Request::kDeleteVolume:
     case Request::kSetVolumeLimits:
     case Request::kSetVolumeLabels:

@@ -1,4 +1,4 @@
-// buddy volume create, list, show, resize, limit, label, confirm and delete.
+// buddy volume create, list, show, resize, move, limit, label, confirm and delete.
 
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -21,6 +21,7 @@ namespace {
 constexpr uint64_t kCreateBatchSize = 10'000;
 // `volume show` must stay quick while the primary is unreachable.
 constexpr Duration kInspectionTimeout = 500ms;
+constexpr Duration kMovePollInterval = 250ms;
 constexpr const char* kVolumeCellDescription =
     "The volume's cell, if a restored cell has an earlier volume of the same name";
 
@@ -84,6 +85,7 @@ void print_volume(const proto::VolumeDescription& volume, bool has_cells,
     rows.push_back({"Parent:", volume.parent() + ", until it is copied"});
   if (!volume.rollback_snapshot().empty())
     rows.push_back({"Rolling back to:", volume.rollback_snapshot()});
+  if (!volume.moving_from().empty()) rows.push_back({"Moving off:", volume.moving_from()});
   if (volume.state() != proto::VOLUME_HEALTHY) {
     rows.push_back({"Reason:", volume.reason()});
     rows.push_back({"Waiting for:", volume.waiting_for()});
@@ -128,6 +130,19 @@ class VolumeCommand : public AdminCommand {
     proto::AdminRequest request;
     request.mutable_show_volume()->set_name(name_);
     return request;
+  }
+
+  Result<proto::VolumeDescription> wait_until_moved() {
+    for (;; get_client().pause(kMovePollInterval)) {
+      const auto reply = call(make_show_request());
+      RETURN_IF_ERROR(reply);
+      const proto::VolumeDescription& volume = reply->volume();
+      if (volume.moving_from().empty()) return volume;
+      report_progress(fmt::format("moving {} off {}: {} of {} sent; it waits for {}", name_,
+                                  volume.moving_from(), format_size(volume.fill_sent_bytes()),
+                                  format_size(volume.fill_estimated_bytes()),
+                                  volume.waiting_for()));
+    }
   }
 
   void declare_limits(OptionList& options) {
@@ -375,7 +390,14 @@ class ResizeCommand : public VolumeCommand {
     request.mutable_resize_volume()->set_name(name_);
     request.mutable_resize_volume()->set_size_bytes(size_bytes_);
     request.mutable_resize_volume()->set_is_relative(is_relative_);
-    const auto reply = call(request);
+    auto reply = call(request);
+    // Each refusal may start the move of one copy, which changes the epoch.
+    for (uint64_t epoch = 0; !reply && reply.error().code == ErrorCode::kNoSpace;
+         reply = call(request)) {
+      const auto volume = wait_until_moved();
+      RETURN_IF_ERROR(volume);
+      if (std::exchange(epoch, volume->epoch()) == volume->epoch()) break;
+    }
     RETURN_IF_ERROR(reply);
     if (!print_if_json(reply->volume()))
       print_volume(reply->volume(), get_client().has_several_cells());
@@ -391,6 +413,52 @@ class ResizeCommand : public VolumeCommand {
   uint64_t size_bytes_ = 0;
   bool is_relative_ = false;
   bool should_reconnect_ = false;
+};
+
+class MoveCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add("--from", from_server_, "The server whose copy moves");
+    options.add("--to", to_server_,
+                "The server that gets it, in the same cell; by default the best one");
+    options.add_flag("--no-wait", is_wait_skipped_, "Return once the move has started");
+    options.add_flag("--cancel", is_cancellation_, "End the volume's running move");
+  }
+
+  Result<> check_arguments() const override {
+    if (is_cancellation_ ? from_server_.empty() && to_server_.empty() : !from_server_.empty())
+      return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "give --from SERVER [--to SERVER], or only --cancel");
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    proto::MoveVolume& move = *request.mutable_move_volume();
+    move.set_name(name_);
+    move.set_from_server(from_server_);
+    move.set_to_server(to_server_);
+    move.set_is_cancellation(is_cancellation_);
+    if (is_wait_skipped_ || is_cancellation_) return call_and_print(request);
+    RETURN_IF_ERROR(call(request));
+    const auto volume = wait_until_moved();
+    RETURN_IF_ERROR(volume);
+    const auto is_member = [&](const std::string& server) {
+      return volume->primary() == server || volume->buddy() == server;
+    };
+    if (is_member(from_server_) || (!to_server_.empty() && !is_member(to_server_))) {
+      return make_error(ErrorCode::kCancelled,
+                        "the move was cancelled, or its target failed: volume '{}' is on {} and {}",
+                        name_, volume->primary(), volume->buddy());
+    }
+    if (!print_if_json(*volume)) print_volume(*volume, get_client().has_several_cells());
+    return {};
+  }
+
+  std::string from_server_;
+  std::string to_server_;
+  bool is_wait_skipped_ = false;
+  bool is_cancellation_ = false;
 };
 
 class LimitCommand : public VolumeCommand {
@@ -483,6 +551,7 @@ const CommandRegistration<CreateCommand> kCreate("volume create", "Create thin v
 const CommandRegistration<ListCommand> kList("volume list", "List the volumes");
 const CommandRegistration<ShowCommand> kShow("volume show", "Show a volume's state and copies");
 const CommandRegistration<ResizeCommand> kResize("volume resize", "Grow a volume");
+const CommandRegistration<MoveCommand> kMove("volume move", "Move one copy to another server");
 const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
 const CommandRegistration<LabelCommand> kLabel("volume label", "Replace a volume's labels");
 const CommandRegistration<ConfirmCommand> kConfirm(

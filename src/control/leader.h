@@ -67,6 +67,7 @@ class Leader {
   VolumeStatistics volume_statistics_{context_.state};
   CopyOperations copies_;
   VolumeCreator creator_;
+  VolumeMover mover_{context_, placement_, copies_};
   VolumeConfirmer confirmer_;
   LineageService lineages_;
   ChangeWriter change_writer_;

@@ -51,6 +51,12 @@ Result<> ChangeWriter::queue_change(const Request& request) {
     RETURN_IF_ERROR(check_not_import(context_.state, *name));
   }
   if (request.has_resize_volume()) return resize_volume(request);
+  if (request.has_move_volume()) {
+    return find_volume(context_.state, request.move_volume().name())
+        .and_then([&](const Volume* volume) {
+          return mover_.move_volume(*volume, request.move_volume(), make_entry(request));
+        });
+  }
   if (request.has_set_volume_limits()) return set_volume_limits(request);
   if (request.has_set_volume_labels()) return set_volume_labels(request);
   if (request.has_delete_volume()) return delete_volume(request);
@@ -113,10 +119,12 @@ Result<> ChangeWriter::resize_volume(const Request& request) {
   }
   const uint64_t growth_bytes = size_bytes - volume.size_bytes;
   if (const Disk* disk = context_.space.find_limiting_disk(volume, growth_bytes)) {
-    return make_error(ErrorCode::kNoSpace,
-                      "no space to grow volume '{}' by {}: server {} has {} free", volume.name,
-                      format_size(growth_bytes), disk->server->name,
-                      format_size(context_.space.get_reservable_bytes(*disk)));
+    const Result<> move = mover_.move_for_growth(volume, *disk, growth_bytes);
+    return make_error(
+        ErrorCode::kNoSpace, "no space to grow volume '{}' by {}: server {} has {} free, and {}",
+        volume.name, format_size(growth_bytes), disk->server->name,
+        format_size(context_.space.get_reservable_bytes(*disk)),
+        move ? "that copy has begun to move: repeat the request afterwards" : move.error().message);
   }
   proto::LogEntry entry = make_entry(request);
   entry.mutable_change_volume()->set_volume(to_integer(volume.id));

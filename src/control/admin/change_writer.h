@@ -3,6 +3,7 @@
 #include "control/lineage/lineage_service.h"
 #include "control/membership/registrar.h"
 #include "control/placement/volume_creator.h"
+#include "control/placement/volume_mover.h"
 #include "control/restore/volume_confirmer.h"
 
 namespace buddy {
@@ -13,11 +14,11 @@ class CellServices;
 class ChangeWriter {
  public:
   // `cells` is null in a cluster of one cell.
-  ChangeWriter(LeaderContext& context, Placement& placement, Registrar& registrar,
+  ChangeWriter(LeaderContext& context, VolumeMover& mover, Registrar& registrar,
                VolumeCreator& creator, VolumeConfirmer& confirmer, LineageService& lineages,
                CellServices* cells)
       : context_(context),
-        placement_(placement),
+        mover_(mover),
         registrar_(registrar),
         creator_(creator),
         confirmer_(confirmer),
@@ -45,7 +46,7 @@ class ChangeWriter {
   Result<> update_settings(const proto::AdminRequest& request);
 
   LeaderContext& context_;
-  Placement& placement_;
+  VolumeMover& mover_;
   Registrar& registrar_;
   VolumeCreator& creator_;
   VolumeConfirmer& confirmer_;

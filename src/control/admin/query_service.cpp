@@ -284,7 +284,10 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
   for (const Copy& copy : volume.lost_copies) {
     if (!volume.is_member(copy.disk)) add_copy(copy.disk, "former");
   }
-  const bool has_plan = health.state != proto::VOLUME_HEALTHY || volume.get_lineage().has_parent();
+  if (const Disk* disk = state_.disks.find(volume.leaving_disk))
+    description.set_moving_from(disk->server->name);
+  const bool has_plan = health.state != proto::VOLUME_HEALTHY || volume.leaving_disk != DiskId{} ||
+                        volume.get_lineage().has_parent();
   if (has_plan && !health.is_recovery_blocked && leader_ != nullptr) {
     leader_->planner.describe_volume(volume, description);
   }

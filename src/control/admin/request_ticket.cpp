@@ -37,6 +37,8 @@ std::string make_subject(const proto::AdminRequest& request) {
   if (request.has_set_volume_labels()) {
     return fmt::format("the labels of volume '{}'", request.set_volume_labels().name());
   }
+  if (request.has_move_volume())
+    return fmt::format("the move of volume '{}'", request.move_volume().name());
   if (request.has_set_server_mode()) {
     return fmt::format("the mode of server '{}'", request.set_server_mode().name());
   }
@@ -68,6 +70,7 @@ Result<> check_identity(const Volume& volume, const proto::AdminRequest& request
 
 const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
   if (request.has_resize_volume()) return &request.resize_volume().name();
+  if (request.has_move_volume()) return &request.move_volume().name();
   if (request.has_set_volume_limits()) return &request.set_volume_limits().name();
   if (request.has_set_volume_labels()) return &request.set_volume_labels().name();
   if (request.has_create_snapshot()) return &request.create_snapshot().volume();

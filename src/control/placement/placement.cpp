@@ -66,6 +66,10 @@ bool Placement::is_on_probation(const Disk& disk) const {
   return status.is_suspect || context_.runtime.get_time() < status.placement_exclusion_deadline;
 }
 
+bool Placement::takes_whole_copies(const Disk& disk) {
+  return is_usable(disk) && disk.server->mode == proto::MODE_ACTIVE && !is_on_probation(disk);
+}
+
 template <typename Scorer>
 void Placement::consider_disk(const Disk& disk, const Scorer& get_score, Choice& best) {
   if (!is_usable(disk)) return;
@@ -102,8 +106,7 @@ const Disk* Placement::choose_partner(const Disk& member, const Scorer& get_scor
 
 std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes,
                                                           const Volume* volume) {
-  if (disk.server->mode != proto::MODE_ACTIVE || is_on_probation(disk) ||
-      context_.space.get_reservable_bytes(disk, volume) < size_bytes) {
+  if (!takes_whole_copies(disk) || context_.space.get_reservable_bytes(disk, volume) < size_bytes) {
     return std::nullopt;
   }
   return context_.space.get_ledger(disk).get_utilization(static_cast<int64_t>(size_bytes));
@@ -144,6 +147,12 @@ void Placement::refresh_shared_bytes() {
   });
 }
 
+uint64_t Placement::get_share_bias_bytes(const Disk& disk) const {
+  const bool is_last_choice =
+      shares_.has_exceeded_share(disk) || context_.space.get_ledger(disk).is_nearly_full();
+  return is_last_choice ? disk.capacity_bytes : 0;
+}
+
 std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
                                                        std::string_view preferred_zone) {
   const auto is_preferred = [&](const Disk& disk) { return disk.server->zone == preferred_zone; };
@@ -152,14 +161,16 @@ std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
       [&](const Disk& disk) -> std::optional<Score> {
         const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
         if (!load) return std::nullopt;
-        return Score{preferred_zone.empty() || is_preferred(disk) ? 0 : 1, *load};
+        return Score{preferred_zone.empty() || is_preferred(disk) ? 0 : 1,
+                     *load + (get_share_bias_bytes(disk) > 0 ? 1 : 0)};
       },
       0, first);
   if (first.disk == nullptr) return std::nullopt;
   refresh_shared_bytes();
   const auto get_bias_bytes = [&](const Disk& disk) {
     const auto entry = shared_bytes_.find(std::minmax(first.disk->id, disk.id));
-    return entry == shared_bytes_.end() ? 0 : kSharedBytesWeight * entry->second;
+    return get_share_bias_bytes(disk) +
+           (entry == shared_bytes_.end() ? 0 : kSharedBytesWeight * entry->second);
   };
   Pair pair{first.disk, choose_reserved_partner(*first.disk, size_bytes, nullptr, get_bias_bytes)};
   if (pair.buddy == nullptr) return std::nullopt;
@@ -174,8 +185,10 @@ std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
     std::swap(pair.primary, pair.buddy);
   }
   ++queued_primary_counts_[pair.primary->id];
-  for (const Disk* disk : {pair.primary, pair.buddy})
+  for (const Disk* disk : {pair.primary, pair.buddy}) {
     context_.space.add_queued_bytes(*disk, static_cast<int64_t>(size_bytes));
+    shares_.record_copy(*disk);
+  }
   return pair;
 }
 

@@ -15,6 +15,7 @@
 #include "control/leader_context.h"
 #include "control/placement/buddy_loads.h"
 #include "control/placement/partner_graph.h"
+#include "control/placement/share_limiter.h"
 
 namespace buddy {
 
@@ -29,13 +30,18 @@ class Placement {
   explicit Placement(LeaderContext& context) : context_(context), buddy_loads_(context) {}
 
   // Call it when a disk or the settings have changed.
-  void invalidate_partners() { partners_.clear(); }
+  void invalidate_partners() {
+    partners_.clear();
+    shares_.invalidate_capacity();
+  }
   const std::vector<DiskId>& get_partners(const Disk& disk);
 
   // Registered, reachable and healthy.
   bool is_usable(const Disk& disk);
   // See DiskStatus::placement_exclusion_deadline.
   bool is_on_probation(const Disk& disk) const;
+  // Usable, active and not on probation.
+  bool takes_whole_copies(const Disk& disk);
 
   // Counts the choice in the disks' pending reservations, which the caller undoes with
   // release_pair once the volume has been applied or abandoned.
@@ -81,10 +87,13 @@ class Placement {
                                       const std::function<uint64_t(const Disk&)>& get_bias_bytes,
                                       std::span<const DiskId> excluded_disks = {});
   void refresh_shared_bytes();
+  // Makes `disk` a last choice for a new volume if it has had its share, or is nearly full.
+  uint64_t get_share_bias_bytes(const Disk& disk) const;
 
   LeaderContext& context_;
   PartnerGraph partners_;
   BuddyLoads buddy_loads_;
+  ShareLimiter shares_{context_.state};
   boost::unordered_flat_map<DiskId, uint64_t> queued_primary_counts_;
   // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.
   boost::unordered_flat_map<std::pair<DiskId, DiskId>, uint64_t> shared_bytes_;

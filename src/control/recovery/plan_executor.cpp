@@ -88,6 +88,7 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
 }
 
 void PlanExecutor::update_hints(const Volume& volume, MonotonicTime now) {
+  if (volume.leaving_disk != DiskId{}) rebalancer_.end_move(volume.id);
   const auto entry = tasks_.find(volume.id);
   if (entry == tasks_.end()) return;
   VolumeTask& task = entry->second;

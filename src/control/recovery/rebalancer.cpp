@@ -103,7 +103,8 @@ bool Rebalancer::is_movable(const Volume& volume) const {
   };
   return volume.has_started() && volume.copies.size() == 2 && is_stable(volume.primary) &&
          is_stable(volume.buddy) && !context_.get_state().has_members_on_one_host(volume) &&
-         !moves_.contains(volume.id) && !postponement_end_times_.contains(volume.id);
+         volume.leaving_disk == DiskId{} && !moves_.contains(volume.id) &&
+         !postponement_end_times_.contains(volume.id);
 }
 
 bool Rebalancer::can_receive(DiskId disk) const {

@@ -21,8 +21,13 @@ constexpr std::array<const char*, kWaitReasonCount> kWaitReasonLabels = {
     "unconfirmed", "no_member", "missing_data", "new_buddy",     "absent_copy",
     "no_space",    "parent",    "flapping",     "suspect_member"};
 constexpr std::array<const char*, kFillPriorityCount> kPriorityNames = {
-    "service restoration", "urgent repair",           "replay", "full copy", "pre-copy for a drain",
-    "copy of its parent",  "pre-copy for rebalancing"};
+    "service restoration",
+    "urgent repair",
+    "replay",
+    "full copy",
+    "pre-copy for a drain or a move",
+    "copy of its parent",
+    "pre-copy for rebalancing"};
 
 }  // namespace
 

@@ -61,7 +61,7 @@ class VolumePlanner {
 
   // Whether the copy must move even if rebalancing is disabled.
   bool is_draining(DiskId disk) const {
-    return get_disk(disk).is_draining ||
+    return get_disk(disk).is_draining || disk == volume_.leaving_disk ||
            (disk == volume_.buddy && context_.get_state().has_members_on_one_host(volume_));
   }
 

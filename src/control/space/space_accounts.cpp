@@ -9,10 +9,17 @@ uint64_t SpaceAccounts::get_reservable_bytes(const Disk& disk, const Volume* vol
       {volume->get_reserved_bytes(), estimate_missing_bytes_(*volume, disk.id), true});
 }
 
+bool SpaceAccounts::can_grow(const Volume& volume, const Disk& disk, uint64_t growth_bytes) const {
+  const SpaceLedger ledger = get_ledger(disk);
+  return growth_bytes == 0 || (growth_bytes <= ledger.get_reservable_bytes() &&
+                               volume.get_reserved_bytes() + growth_bytes <=
+                                   ledger.get_limit_bytes(/*is_rebuild=*/false));
+}
+
 const Disk* SpaceAccounts::find_limiting_disk(const Volume& volume, uint64_t growth_bytes) const {
   for (const Copy& copy : volume.copies) {
     const Disk* disk = state_.disks.find(copy.disk);
-    if (copy.is_reserved && get_reservable_bytes(*disk) < growth_bytes) return disk;
+    if (copy.is_reserved && !can_grow(volume, *disk, growth_bytes)) return disk;
   }
   return nullptr;
 }

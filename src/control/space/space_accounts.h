@@ -29,7 +29,8 @@ class SpaceAccounts {
   }
   // For a new volume, or for a further copy of `volume`.
   uint64_t get_reservable_bytes(const Disk& disk, const Volume* volume = nullptr) const;
-  // The first disk with a reserved copy of `volume` that cannot reserve `growth_bytes`, or null.
+  bool can_grow(const Volume& volume, const Disk& disk, uint64_t growth_bytes) const;
+  // The first disk with a reserved copy of `volume` that cannot grow by `growth_bytes`, or null.
   const Disk* find_limiting_disk(const Volume& volume, uint64_t growth_bytes) const;
 
   void add_queued_bytes(const Disk& disk, int64_t size_bytes);

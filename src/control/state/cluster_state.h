@@ -75,6 +75,8 @@ struct Volume {
   bool is_unconfirmed = false;
   // The epoch that the last restore has confirmed, or 0.
   Epoch confirmed_epoch{};
+  // The copy that a requested move replaces, until it is erased. Otherwise 0.
+  DiskId leaving_disk{};
   // Null if the volume never had a snapshot or a parent.
   std::shared_ptr<const proto::Lineage> lineage;
 

@@ -78,6 +78,7 @@ proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume
   entry.set_has_no_copies(volume.copies.empty());
   entry.set_is_unconfirmed(volume.is_unconfirmed);
   entry.set_confirmed_epoch(to_integer(volume.confirmed_epoch));
+  entry.set_leaving_disk(to_integer(volume.leaving_disk));
   if (volume.lineage) *entry.mutable_lineage() = *volume.lineage;
   proto::VolumeSpecification& specification = *entry.mutable_specification();
   specification.set_name(volume.name);

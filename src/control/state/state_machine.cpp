@@ -58,6 +58,10 @@ auto make_disk_index_error(uint64_t volume) {
   return make_error(ErrorCode::kDamaged, "an entry for volume {} names an unknown disk", volume);
 }
 
+void set_leaving_disk(Volume& volume, DiskId disk) {
+  volume.leaving_disk = volume.find_copy(disk) != nullptr ? disk : DiskId{};
+}
+
 }  // namespace
 
 std::string get_physical_host(const proto::ServerDescription& description) {
@@ -424,6 +428,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
     if (copy_entry.has_watermark_limit()) store_limit(*disk, id, copy_entry.watermark_limit());
     disk->is_lost ? add_lost_copy(volume, copy) : put_copy(volume, copy);
   }
+  set_leaving_disk(volume, DiskId{entry.leaving_disk()});
   if (!volume.is_unconfirmed) erase_unneeded_lost_copies(volume);
   return {};
 }
@@ -436,6 +441,7 @@ void StateMachine::change_volume(const proto::VolumeChange& change) {
     if (copy.is_reserved) state_.disks[copy.disk].reserved_bytes += size_bytes - volume->size_bytes;
   }
   volume->size_bytes = size_bytes;
+  if (change.has_leaving_disk()) set_leaving_disk(*volume, DiskId{change.leaving_disk()});
   if (change.has_max_operations_per_second()) {
     volume->max_operations_per_second = change.max_operations_per_second();
   }
@@ -734,6 +740,7 @@ void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
   }
   disk.volumes.erase(volume.id);
   volume.copies.erase(copy);
+  if (volume.leaving_disk == disk_id) volume.leaving_disk = {};
 }
 
 void StateMachine::add_lost_copy(Volume& volume, const Copy& copy) {

@@ -146,6 +146,15 @@ proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_b
   return request;
 }
 
+proto::AdminRequest make_move_request(const std::string& name, const std::string& from_server,
+                                      const std::string& to_server) {
+  proto::AdminRequest request;
+  request.mutable_move_volume()->set_name(name);
+  request.mutable_move_volume()->set_from_server(from_server);
+  request.mutable_move_volume()->set_to_server(to_server);
+  return request;
+}
+
 proto::AdminRequest make_delete_request(const std::string& name) {
   proto::AdminRequest request;
   request.mutable_delete_volume()->set_name(name);

@@ -59,6 +59,8 @@ proto::AttachmentChange make_detach(const std::string& name);
 
 proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes);
 proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_bytes);
+proto::AdminRequest make_move_request(const std::string& name, const std::string& from_server,
+                                      const std::string& to_server = "");
 proto::AdminRequest make_delete_request(const std::string& name);
 proto::AdminRequest make_mode_request(const std::string& server_name, proto::ServerMode mode);
 proto::AdminRequest make_finalize_request(bool is_forced);
