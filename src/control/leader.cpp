@@ -248,6 +248,7 @@ void Leader::send_settings(const Disk& disk) {
   settings.set_scrub_bytes_per_second(cluster_settings.scrub_bytes_per_second());
   settings.set_is_latency_feedback_disabled(!cluster_settings.is_latency_feedback_enabled());
   settings.set_is_recopy_paused(std::ranges::min(get_budgets(cluster_settings)) == 0);
+  settings.set_is_overcommit_enabled(is_overcommit_enabled(cluster_settings));
   settings.set_cluster_version(context_.state.cluster_version);
   settings.set_server_wait_seconds(cluster_settings.server_wait_seconds());
   outliers_.complete_settings(disk, settings);
@@ -272,6 +273,7 @@ void Leader::log_reconfiguration_counts() {
 void Leader::record_progress() {
   progress_timer_->start(kProgressInterval);
   log_reconfiguration_counts();
+  context_.space.update_forecasts();
   if (context_.queue.get_record_count() > 1) return;
   proto::LogEntry entry;
   *entry.mutable_add_counters() = traffic_.take_counters();

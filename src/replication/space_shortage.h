@@ -13,6 +13,14 @@ enum class SpaceShortage : uint16_t {
   kTemporary = 2,
   // Snapshots have outgrown the disk. Writes beyond a snapshot headroom fail.
   kPermanent = 3,
+  // The disk is overcommitted, and its data has nearly filled it. All writes wait.
+  kExhausted = 4,
 };
+
+// Whether writes wait for a member on a disk with `shortage`.
+constexpr bool blocks_writes(SpaceShortage shortage, bool is_reserved) {
+  return shortage == SpaceShortage::kExhausted ||
+         (shortage != SpaceShortage::kNone && !is_reserved);
+}
 
 }  // namespace buddy

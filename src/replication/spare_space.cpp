@@ -24,6 +24,7 @@ uint64_t estimate_held_bytes(const CopyState& copy, const VolumeView& view, uint
 
 SpaceClaim& SpaceClaim::operator+=(const SpaceClaim& other) {
   used_bytes += other.used_bytes;
+  size_bytes += other.size_bytes;
   reserved_bytes += other.reserved_bytes;
   claimed_bytes += other.claimed_bytes;
   uncertain_bytes += other.uncertain_bytes;
@@ -32,6 +33,7 @@ SpaceClaim& SpaceClaim::operator+=(const SpaceClaim& other) {
 
 SpaceClaim& SpaceClaim::operator-=(const SpaceClaim& other) {
   used_bytes -= other.used_bytes;
+  size_bytes -= other.size_bytes;
   reserved_bytes -= other.reserved_bytes;
   claimed_bytes -= other.claimed_bytes;
   uncertain_bytes -= other.uncertain_bytes;
@@ -48,6 +50,7 @@ SpaceClaim compute_space_claim(const CopyState& copy, const VolumeView& view, Di
   const uint64_t used_bytes = std::min(stored_bytes, reserved_bytes);
   const bool is_pair_reserved = view.is_reserved(view.primary) && view.is_reserved(view.buddy);
   return {.used_bytes = used_bytes,
+          .size_bytes = view.size_bytes,
           .reserved_bytes = reserved_bytes,
           .claimed_bytes = is_pair_reserved ? reserved_bytes : used_bytes,
           .uncertain_bytes = subtract_saturating(held_bytes, copy.snapshot_bytes)};

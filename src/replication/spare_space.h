@@ -1,7 +1,8 @@
 #pragma once
 
 // A disk has *spare space* until its copies have reserved or filled nearly all of it. A copy
-// without a reservation, and snapshots that have outgrown theirs, may grow only until then.
+// without a reservation, and snapshots that have outgrown theirs, may grow only until then. On an
+// overcommitted disk only the data counts, and no copy may grow beyond that share.
 
 #include "replication/volume_view.h"
 #include "storage/store.h"
@@ -11,6 +12,7 @@ namespace buddy {
 // What one copy, or a sum of copies, takes of a disk.
 struct SpaceClaim {
   uint64_t used_bytes = 0;
+  uint64_t size_bytes = 0;  // The volume's. 0 without a reservation.
   // The reservation, and what snapshots hold beyond it. 0 without a reservation.
   uint64_t reserved_bytes = 0;
   // What is not spare. The volumes that have a member without a reservation share the unwritten

@@ -206,6 +206,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
     if (suspicion_) *heartbeat.mutable_suspicion() = *suspicion_;
     heartbeat.set_load(statistics_.get_loads().get_disk_load(runtime_.get_time()));
     heartbeat.set_lacks_spare_space(get_space_shortage() != SpaceShortage::kNone);
+    heartbeat.set_is_exhausted(get_space_shortage() == SpaceShortage::kExhausted);
     heartbeat.set_unreserved_bytes(spare_space_.get_unreserved_bytes());
     heartbeat.set_claimed_bytes(spare_space_.get_claimed_bytes());
     const FileSystemSpace space = options_.get_file_system_space();
@@ -260,6 +261,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
         divide_rounding_up(message.settings().scrub_bytes_per_second(), options_.loop_count));
     fill_sender_.set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
     damage_.set_source_wait(1s * message.settings().server_wait_seconds());
+    spare_space_.set_overcommit_enabled(message.settings().is_overcommit_enabled());
     is_recopy_paused_ = message.settings().is_recopy_paused();
     suspicion_.reset();
     if (message.settings().has_suspicion()) suspicion_ = message.settings().suspicion();

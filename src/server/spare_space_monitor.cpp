@@ -64,22 +64,25 @@ size_t SpareSpaceMonitor::examine_changed_copies() {
 
 void SpareSpaceMonitor::update_shortage() {
   const uint64_t max_claimed_bytes = capacity_bytes_ / 100 * kMaxClaimedPercent;
-  const uint64_t spare_bytes = subtract_saturating(max_claimed_bytes, total_.claimed_bytes);
+  const uint64_t spare_bytes = subtract_saturating(max_claimed_bytes, get_claimed_bytes());
   const uint64_t free_bytes =
       subtract_saturating(capacity_bytes_ / 100 * kNearlyFullPercent, total_.used_bytes);
   // A disk with free space can wait for a merge before it fails writes.
   const uint64_t reserved_bytes =
       total_.reserved_bytes - (free_bytes > 0 ? total_.uncertain_bytes : 0);
   const SpaceShortage shortage = spare_bytes > 0                       ? SpaceShortage::kNone
+                                 : is_overcommitted()                  ? SpaceShortage::kExhausted
                                  : reserved_bytes >= max_claimed_bytes ? SpaceShortage::kPermanent
                                  : free_bytes == 0                     ? SpaceShortage::kTemporary
                                                                        : SpaceShortage::kReserved;
   remaining_bytes_ = shortage == SpaceShortage::kNone ? spare_bytes : free_bytes;
-  store_.set_eager_merges(total_.uncertain_bytes > 0 && spare_bytes == 0 &&
-                          (free_bytes == 0 || total_.reserved_bytes >= max_claimed_bytes));
+  store_.set_eager_merges(
+      is_overcommitted() ? free_bytes == 0
+                         : total_.uncertain_bytes > 0 && spare_bytes == 0 &&
+                               (free_bytes == 0 || total_.reserved_bytes >= max_claimed_bytes));
   if (std::exchange(shortage_, shortage) == shortage) return;
   log_event(LogLevel::kWarning, "spare_space_changed", "shortage={} claimed_bytes={} used_bytes={}",
-            to_integer(shortage), total_.claimed_bytes, total_.used_bytes);
+            to_integer(shortage), get_claimed_bytes(), total_.used_bytes);
   on_changed_();
 }
 

@@ -20,7 +20,11 @@ class SpareSpaceMonitor {
 
   SpaceShortage get_shortage() const { return shortage_; }
   uint64_t get_unreserved_bytes() const { return unreserved_bytes_; }
-  uint64_t get_claimed_bytes() const { return total_.claimed_bytes; }
+  uint64_t get_claimed_bytes() const {
+    return is_overcommitted() ? total_.used_bytes : total_.claimed_bytes;
+  }
+  // It takes effect with the next update.
+  void set_overcommit_enabled(bool is_enabled) { is_overcommit_enabled_ = is_enabled; }
 
   // Examines the copies with a recorded change, and kScannedCopiesPerUpdate others in turn, which
   // finds the effects of fills and merges. Call it periodically. Returns the number examined.
@@ -38,6 +42,10 @@ class SpareSpaceMonitor {
   };
 
   size_t examine_changed_copies();
+  // See SpaceLedger::is_overcommitted.
+  bool is_overcommitted() const {
+    return is_overcommit_enabled_ || total_.size_bytes > capacity_bytes_;
+  }
   void update_shortage();
 
   Store& store_;
@@ -49,6 +57,7 @@ class SpareSpaceMonitor {
   uint64_t unreserved_bytes_ = 0;  // Of entries_.
   std::vector<VolumeId> changed_volumes_;
   std::vector<VolumeId> unscanned_volumes_;
+  bool is_overcommit_enabled_ = false;
   SpaceShortage shortage_ = SpaceShortage::kNone;
   uint64_t remaining_bytes_ = 0;  // Until an early update.
 };

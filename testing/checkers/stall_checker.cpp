@@ -12,6 +12,7 @@
 #include "replication/wire_codec.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
+#include "rpc/space_limits.h"
 
 namespace buddy {
 namespace {
@@ -48,6 +49,11 @@ std::optional<Duration> get_max_delay(const SimulatedNetwork& network,
 bool is_working(const DiskConditions& conditions) {
   return !conditions.is_full && !conditions.is_hung && conditions.error_probability == 0 &&
          conditions.maximum_latency <= kMaxDiskLatency;
+}
+
+bool is_exhausted(const Store* store) {
+  const SpaceUsage usage = store->get_space_usage();
+  return usage.used_bytes >= usage.capacity_bytes / 100 * kMaxClaimedPercent;
 }
 
 }  // namespace
@@ -341,7 +347,8 @@ bool StallChecker::is_usable(DiskId disk) {
   const SimulatedServer& server = deployment_.get_server(disk);
   return !deployment_.get_state().disks.find(disk)->is_lost &&
          !deployment_.get_observations().damaged_disks.contains(disk) &&
-         !server.is_shutting_down() && is_working(server.get_host().get_disk().get_conditions());
+         !server.is_shutting_down() && std::ranges::none_of(server.list_stores(), is_exhausted) &&
+         is_working(server.get_host().get_disk().get_conditions());
 }
 
 bool StallChecker::is_connected(const SimulatedProcess& first, const SimulatedProcess& second,

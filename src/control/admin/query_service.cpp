@@ -444,6 +444,7 @@ proto::ClusterStatus QueryService::get_status() {
     leader_->outliers.add_findings(status);
     leader_->planner.describe_recovery(status);
     describe_quarantined_space(state_, monitor_, get_ledger_, status);
+    describe_overcommitted_space(state_, monitor_, get_ledger_, status);
     describe_file_system_space(state_, monitor_, status);
     if (leader_->cells != nullptr) leader_->cells->add_findings(status);
   }

@@ -188,7 +188,12 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   const auto is_limited_by_space = [&](const Copy& copy) {
     return volume.is_member(copy.disk) && disks.blocks_writes(copy);
   };
-  if (std::ranges::any_of(volume.copies, is_limited_by_space)) {
+  if (const auto copy = std::ranges::find_if(volume.copies, is_limited_by_space);
+      copy != volume.copies.end()) {
+    if (copy->is_reserved) {
+      return make_degraded("writes wait, because a member's overcommitted disk is full",
+                           "a trim or a deletion on that disk, or a server with space");
+    }
     return make_degraded("writes wait, because a member has neither a reservation nor spare space",
                          "the return of the absent member, or a server with spare space");
   }

@@ -30,6 +30,7 @@ struct DiskStatus {
   uint64_t load = 0;                          // See Heartbeat.
   uint64_t used_bytes = 0;
   bool lacks_spare_space = false;  // See replication/spare_space.h.
+  bool is_exhausted = false;       // See SpaceShortage::kExhausted.
   uint64_t unreserved_bytes = 0;   // The part of used_bytes without a reservation.
   uint64_t quarantined_bytes = 0;  // The part of the capacity that quarantined stores occupy.
   uint64_t claimed_bytes = 0;      // What the copies have reserved or filled.

@@ -109,6 +109,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (heartbeat.has_suspicion()) entry.status.suspicion = heartbeat.suspicion();
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.lacks_spare_space = heartbeat.lacks_spare_space();
+  entry.status.is_exhausted = heartbeat.is_exhausted();
   entry.status.unreserved_bytes = heartbeat.unreserved_bytes();
   entry.status.claimed_bytes = heartbeat.claimed_bytes();
   entry.status.quarantined_bytes = std::min(heartbeat.quarantined_bytes(), disk->capacity_bytes);

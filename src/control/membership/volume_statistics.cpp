@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/load_unit.h"
 #include "rpc/pair_report.h"
 #include "rpc/timing.h"
 
@@ -24,13 +25,40 @@ double divide(uint64_t amount, double divisor) {
   return static_cast<double>(amount) / divisor;
 }
 
+double compute_cost(uint64_t request_count, uint64_t total_bytes) {
+  return static_cast<double>(request_count * compute_request_cost(0) + total_bytes);
+}
+
 }  // namespace
 
-void VolumeStatistics::record_copy_size(DiskId disk, const proto::CopyReport& report) {
+void VolumeStatistics::record_copy_size(DiskId disk, const proto::CopyReport& report,
+                                        MonotonicTime now) {
   const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
   if (volume == nullptr || !volume->is_complete(disk)) return;
   // An overwritten block counts twice until the store's next checkpoint.
-  entries_[volume->id].used_bytes = std::min(report.stored_bytes(), volume->get_reserved_bytes());
+  const uint64_t used_bytes = std::min(report.stored_bytes(), volume->get_reserved_bytes());
+  Entry& entry = entries_[volume->id];
+  const uint64_t previous_bytes = std::exchange(entry.used_bytes, used_bytes).value_or(used_bytes);
+  const double added_bytes = static_cast<double>(used_bytes) - static_cast<double>(previous_bytes);
+  entry.history.growth_bytes.add_amount(added_bytes, now);
+  entry.history.recent_growth_bytes.add_amount(added_bytes, now);
+}
+
+VolumeUsage VolumeStatistics::get_usage(const Volume& volume, MonotonicTime now) const {
+  const auto entry = entries_.find(volume.id);
+  if (entry == entries_.end()) return {};
+  const History& history = entry->second.history;
+  // The first term keeps a burst from being extrapolated, and the second ends with the growth.
+  const double growth_bytes =
+      std::min(history.growth_bytes.get_sum(now),
+               history.recent_growth_bytes.get_rate(now) * to_seconds(kGrowthHorizon));
+  const uint64_t unwritten_bytes =
+      subtract_saturating(volume.get_reserved_bytes(), entry->second.used_bytes.value_or(0));
+  return {
+      .stored_bytes = entry->second.used_bytes,
+      .growth_bytes = std::min(static_cast<uint64_t>(std::max(growth_bytes, 0.0)), unwritten_bytes),
+      .read_load = history.read_cost.get_rate(now),
+      .write_load = history.write_cost.get_rate(now)};
 }
 
 void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessage& message,
@@ -57,7 +85,11 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
     uint64_t& max_bytes = windows_[sender.index].max_volume_bytes;
     max_bytes = std::max(max_bytes, report.read_bytes() + report.written_bytes());
     Entry& entry = entries_[volume->id];
+    entry.history.read_cost.add_amount(compute_cost(report.read_count(), report.read_bytes()), now);
+    entry.history.write_cost.add_amount(compute_cost(report.write_count(), report.written_bytes()),
+                                        now);
     entry = {.used_bytes = entry.used_bytes,
+             .history = entry.history,
              .disk_index = sender.index,
              .end_time = now,
              .read_count = report.read_count(),
@@ -188,12 +220,14 @@ LoadLevel VolumeStatistics::get_load_level(VolumeId id, MonotonicTime now) const
   LoadLevel level = LoadLevel::kIdle;
   const Volume* volume = state_.volumes.find(id);
   if (volume == nullptr) return level;
-  for (const Copy& copy : volume->copies) {
-    const uint32_t index = state_.disks.find(copy.disk)->index;
-    const LoadReport report = index < loads_.size() ? loads_[index] : LoadReport();
-    level = std::max({level, report.level, now < report.expiry ? level : LoadLevel::kBusy});
-  }
+  for (const Copy& copy : volume->copies)
+    level = std::max(level, get_load_level(*state_.disks.find(copy.disk), now));
   return level;
+}
+
+LoadLevel VolumeStatistics::get_load_level(const Disk& disk, MonotonicTime now) const {
+  const LoadReport report = disk.index < loads_.size() ? loads_[disk.index] : LoadReport();
+  return now < report.expiry ? report.level : std::max(report.level, LoadLevel::kBusy);
 }
 
 std::vector<const Volume*> VolumeStatistics::find_top_volumes(proto::TrafficOrder order,

@@ -4,6 +4,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "control/membership/decaying_sum.h"
+#include "control/membership/volume_usage.h"
 #include "control/state/cluster_state.h"
 #include "health/load_meter.h"
 #include "rpc/control.pb.h"
@@ -22,7 +24,7 @@ class VolumeStatistics {
   }
 
   void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
-  void record_copy_size(DiskId disk, const proto::CopyReport& report);
+  void record_copy_size(DiskId disk, const proto::CopyReport& report, MonotonicTime now);
   void record_stalls(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
   void record_client_stalls(const proto::RouteRequest& request, MonotonicTime now);
   void erase_volume(VolumeId volume) {
@@ -40,6 +42,8 @@ class VolumeStatistics {
   std::vector<const Volume*> find_top_volumes(proto::TrafficOrder order, size_t limit,
                                               MonotonicTime now) const;
   // These have the contracts of RecoveryContext.
+  VolumeUsage get_usage(const Volume& volume, MonotonicTime now) const;
+  LoadLevel get_load_level(const Disk& disk, MonotonicTime now) const;
   double get_request_rate(VolumeId volume, MonotonicTime now) const;
   double get_busiest_volume_rate(const Disk& disk, MonotonicTime now) const;
   // Without the leader's own.
@@ -57,8 +61,17 @@ class VolumeStatistics {
     MonotonicTime expiry = MonotonicTime::min();
   };
 
+  struct History {
+    DecayingSum<kGrowthHorizon / 1s> growth_bytes;
+    DecayingSum<60> recent_growth_bytes;
+    // As long as the averages of a disk's load.
+    DecayingSum<120> read_cost;
+    DecayingSum<120> write_cost;
+  };
+
   struct Entry {
     std::optional<uint64_t> used_bytes;
+    History history;
     // The window that the following fields belong to.
     uint32_t disk_index = 0;
     MonotonicTime end_time;

@@ -104,27 +104,24 @@ const Disk* Placement::choose_partner(const Disk& member, const Scorer& get_scor
   return best.disk;
 }
 
-std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes,
-                                                          const Volume* volume) {
-  if (!takes_whole_copies(disk) || context_.space.get_reservable_bytes(disk, volume) < size_bytes) {
+std::optional<double> Placement::rank_disk(const Disk& disk, const CopyDemand& demand,
+                                           uint64_t bias_bytes) {
+  const SpaceLedger ledger = context_.space.get_ledger(disk);
+  if (!takes_whole_copies(disk) || ledger.get_reservable_bytes(demand) < demand.reserved_bytes)
     return std::nullopt;
-  }
-  return context_.space.get_ledger(disk).get_utilization(static_cast<int64_t>(size_bytes));
+  // A disk that has had its share of the new volumes still goes before one that is nearly full.
+  const bool is_last_choice = demand.purpose == CopyPurpose::kNewVolume &&
+                              (shares_.has_exceeded_share(disk) || ledger.is_nearly_full());
+  return ledger.get_placement_rank(demand.reserved_bytes + bias_bytes) + (is_last_choice ? 1 : 0);
 }
 
 const Disk* Placement::choose_reserved_partner(
-    const Disk& member, uint64_t size_bytes, const Volume* volume,
-    const std::function<uint64_t(const Disk&)>& get_bias_bytes,
-    std::span<const DiskId> excluded_disks) {
+    const Disk& member, const std::function<std::optional<double>(const Disk&)>& get_rank) {
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
-    if (!are_independent(disk, member) || std::ranges::count(excluded_disks, disk.id) > 0)
-      return std::nullopt;
-    if (volume != nullptr && !can_take_full_copy(*volume, disk)) return std::nullopt;
-    const std::optional<double> load = get_load_after_reserving(disk, size_bytes, volume);
-    if (!load) return std::nullopt;
-    return Score{get_separation_penalty(*disk.server, *member.server),
-                 *load + static_cast<double>(get_bias_bytes(disk)) /
-                             static_cast<double>(disk.capacity_bytes)};
+    const std::optional<double> rank =
+        are_independent(disk, member) ? get_rank(disk) : std::nullopt;
+    if (!rank) return std::nullopt;
+    return Score{get_separation_penalty(*disk.server, *member.server), *rank};
   };
   const Disk* partner = choose_partner(member, get_score, 0);
   if (partner == nullptr || partner->server->zone_index != member.server->zone_index ||
@@ -147,34 +144,27 @@ void Placement::refresh_shared_bytes() {
   });
 }
 
-uint64_t Placement::get_share_bias_bytes(const Disk& disk) const {
-  const bool is_last_choice =
-      shares_.has_exceeded_share(disk) || context_.space.get_ledger(disk).is_nearly_full();
-  return is_last_choice ? disk.capacity_bytes : 0;
-}
-
-std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
+std::optional<Placement::Pair> Placement::reserve_pair(const CopyDemand& demand,
                                                        std::string_view preferred_zone) {
   const auto is_preferred = [&](const Disk& disk) { return disk.server->zone == preferred_zone; };
   Choice first;
   search_fleet(
       [&](const Disk& disk) -> std::optional<Score> {
-        const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
-        if (!load) return std::nullopt;
-        return Score{preferred_zone.empty() || is_preferred(disk) ? 0 : 1,
-                     *load + (get_share_bias_bytes(disk) > 0 ? 1 : 0)};
+        const std::optional<double> rank = rank_disk(disk, demand, 0);
+        if (!rank) return std::nullopt;
+        return Score{preferred_zone.empty() || is_preferred(disk) ? 0 : 1, *rank};
       },
       0, first);
   if (first.disk == nullptr) return std::nullopt;
   refresh_shared_bytes();
-  const auto get_bias_bytes = [&](const Disk& disk) {
+  const auto get_rank = [&](const Disk& disk) {
     const auto entry = shared_bytes_.find(std::minmax(first.disk->id, disk.id));
-    return get_share_bias_bytes(disk) +
-           (entry == shared_bytes_.end() ? 0 : kSharedBytesWeight * entry->second);
+    return rank_disk(disk, demand,
+                     entry == shared_bytes_.end() ? 0 : kSharedBytesWeight * entry->second);
   };
-  Pair pair{first.disk, choose_reserved_partner(*first.disk, size_bytes, nullptr, get_bias_bytes)};
+  Pair pair{first.disk, choose_reserved_partner(*first.disk, get_rank), demand};
   if (pair.buddy == nullptr) return std::nullopt;
-  shared_bytes_[std::minmax(pair.primary->id, pair.buddy->id)] += size_bytes;
+  shared_bytes_[std::minmax(pair.primary->id, pair.buddy->id)] += demand.reserved_bytes;
 
   const auto get_primary_rank = [&](const Disk& disk) {
     const uint64_t count = disk.primary_count + queued_primary_counts_[disk.id];
@@ -186,26 +176,27 @@ std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
   }
   ++queued_primary_counts_[pair.primary->id];
   for (const Disk* disk : {pair.primary, pair.buddy}) {
-    context_.space.add_queued_bytes(*disk, static_cast<int64_t>(size_bytes));
+    context_.space.add_queued_copy(*disk, demand);
     shares_.record_copy(*disk);
   }
   return pair;
 }
 
-void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
+void Placement::release_pair(const Pair& pair) {
   --queued_primary_counts_[pair.primary->id];
   for (const Disk* disk : {pair.primary, pair.buddy})
-    context_.space.add_queued_bytes(*disk, -static_cast<int64_t>(size_bytes));
+    context_.space.remove_queued_copy(*disk, pair.demand);
 }
 
 const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member,
                                           std::span<const DiskId> excluded_disks) {
-  return choose_reserved_partner(
-      remaining_member, volume.get_reserved_bytes(), &volume,
-      [&](const Disk&) {
-        return context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1);
-      },
-      excluded_disks);
+  return choose_reserved_partner(remaining_member, [&](const Disk& disk) -> std::optional<double> {
+    if (std::ranges::count(excluded_disks, disk.id) > 0 || !can_take_full_copy(volume, disk))
+      return std::nullopt;
+    return rank_disk(
+        disk, context_.space.get_demand(volume, disk),
+        context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1));
+  });
 }
 
 bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {
@@ -253,7 +244,7 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (is_on_probation(disk) ? kIsOnProbation : 0) +
         (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
-        (ledger.get_reservable_bytes() < volume.get_reserved_bytes() ? kLacksSpaceForFullCopy : 0);
+        (ledger.may_fit_full_copy(volume) ? 0 : kLacksSpaceForFullCopy);
     return Score{penalty, get_load(disk.id)};
   };
   Choice best;

@@ -24,6 +24,7 @@ class Placement {
   struct Pair {
     const Disk* primary = nullptr;
     const Disk* buddy = nullptr;
+    CopyDemand demand;
   };
   using DiskFilter = std::function<bool(const Disk&)>;
 
@@ -45,8 +46,8 @@ class Placement {
 
   // Counts the choice in the disks' pending reservations, which the caller undoes with
   // release_pair once the volume has been applied or abandoned.
-  std::optional<Pair> reserve_pair(uint64_t size_bytes, std::string_view preferred_zone);
-  void release_pair(const Pair& pair, uint64_t size_bytes);
+  std::optional<Pair> reserve_pair(const CopyDemand& demand, std::string_view preferred_zone);
+  void release_pair(const Pair& pair);
 
   // Both return null if no disk qualifies, and never a disk that has a copy of `volume`, except
   // that the target of a rebuild may be a retained copy without a reservation.
@@ -80,15 +81,12 @@ class Placement {
   const Disk* choose_partner(const Disk& member, const Scorer& get_score, int good_penalty);
   // Whether one of several event loops is hung, or is rejected by `is_allowed`.
   bool has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const;
-  std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes,
-                                                 const Volume* volume = nullptr);
-  // `get_bias_bytes` adds to a disk's load.
-  const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes, const Volume* volume,
-                                      const std::function<uint64_t(const Disk&)>& get_bias_bytes,
-                                      std::span<const DiskId> excluded_disks = {});
+  // Nothing if the copy does not fit. `bias_bytes` counts like a further reservation.
+  std::optional<double> rank_disk(const Disk& disk, const CopyDemand& demand, uint64_t bias_bytes);
+  // `get_rank` returns the result of rank_disk.
+  const Disk* choose_reserved_partner(
+      const Disk& member, const std::function<std::optional<double>(const Disk&)>& get_rank);
   void refresh_shared_bytes();
-  // Makes `disk` a last choice for a new volume if it has had its share, or is nearly full.
-  uint64_t get_share_bias_bytes(const Disk& disk) const;
 
   LeaderContext& context_;
   PartnerGraph partners_;

@@ -61,6 +61,31 @@ TEST(PlacementTest, SpreadsEachServersVolumesEvenlyOverItsPartners) {
   }
 }
 
+TEST(PlacementTest, AddedServerGetsTwiceItsShareOfNewVolumes) {
+  FakeCluster cluster(12);
+  ASSERT_EQ(cluster.create_volumes("old", 120, kTiB).error_message(), "");
+  const DiskId added = cluster.add_server("zone-0").get_disk();
+  cluster.world.run_for(1s);
+  ASSERT_EQ(cluster.create_volumes("new", 65).error_message(), "");
+  EXPECT_NEAR(cluster.get_state().disks.find(added)->volumes.size(), 20, 2);
+}
+
+TEST(PlacementTest, OvercommitAdmitsByReservationsAndByData) {
+  FakeCluster cluster(2);
+  const auto is_refused = [&](const char* prefix, uint64_t size_bytes) {
+    return ErrorCode{cluster.create_volumes(prefix, 1, size_bytes).error_code()} ==
+           ErrorCode::kNoSpace;
+  };
+  EXPECT_NE(cluster.call("update_settings <overcommit_percent: 99>").error_code(), 0U);
+  ASSERT_EQ(cluster.call("update_settings <overcommit_percent: 200>").error_message(), "");
+  ASSERT_EQ(cluster.create_volumes("v", 3, 50 * kTiB).error_message(), "");
+  EXPECT_TRUE(is_refused("w", 31 * kTiB));
+  cluster.servers[0].heartbeat.set_used_bytes(80 * kTiB);
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(is_refused("w", 21 * kTiB));
+  EXPECT_FALSE(is_refused("w", 20 * kTiB));
+}
+
 TEST(PlacementTest, AsksTheBuddyInTheClientsZoneToBecomePrimary) {
   SingleVolumeCluster cluster;
   cluster.call("update_settings <is_rebalance_enabled: true>");

@@ -221,13 +221,14 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
 Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
   for (PlannedVolume& volume : volumes) {
     const proto::VolumeSpecification& specification = volume.specification;
-    if (const auto pair =
-            placement_.reserve_pair(specification.size_bytes(), specification.preferred_zone())) {
+    const CopyDemand demand = context_.space.get_new_demand(
+        specification.size_bytes(), volume.parent ? &*volume.parent : nullptr);
+    if (const auto pair = placement_.reserve_pair(demand, specification.preferred_zone())) {
       volume.pair = *pair;
       continue;
     }
     for (const PlannedVolume& placed : std::span(volumes.data(), &volume)) {
-      placement_.release_pair(placed.pair, placed.specification.size_bytes());
+      placement_.release_pair(placed.pair);
     }
     if (context_.monitor.get_reachable_count() < 2) {
       return make_error(ErrorCode::kUnavailable, "volume '{}' needs 2 servers, but {} is reachable",
@@ -244,13 +245,12 @@ Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
 void VolumeCreator::record_volume(proto::LogEntry entry, const Placement::Pair& pair) {
   proto::VolumeEntry& volume_entry = *entry.mutable_put_volume();
   const VolumeId id{volume_entry.id()};
-  const uint64_t size_bytes = volume_entry.specification().size_bytes();
   const std::string name = volume_entry.specification().name();
   volume_entry.set_primary(pair.primary->index);
   volume_entry.set_buddy(pair.buddy->index);
   context_.add_volume_entry(id, std::move(entry));
-  context_.queue.call_when_applied([this, pair, size_bytes, name] {
-    placement_.release_pair(pair, size_bytes);
+  context_.queue.call_when_applied([this, pair, name] {
+    placement_.release_pair(pair);
     reserved_names_.erase(name);
   });
 }
@@ -303,7 +303,8 @@ void VolumeCreator::relocate_unstartable_volumes() {
                                   status.condition == proto::CONDITION_FULL_DISK
                             : context_.runtime.get_time() - status.change_time >= kAbsenceTimeout;
     if (!is_primary_unusable || volume.is_unconfirmed || context_.has_pending_change(id)) continue;
-    const auto pair = placement_.reserve_pair(volume.size_bytes, volume.preferred_zone);
+    const auto pair =
+        placement_.reserve_pair({.reserved_bytes = volume.size_bytes}, volume.preferred_zone);
     if (!pair) return;
     log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,
               pair->primary->server->name);

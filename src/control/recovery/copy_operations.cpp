@@ -46,9 +46,10 @@ CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
       statistics_(statistics),
       event_timer_(context.runtime.create_timer([this] { report_ended_fills(); })),
       recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {
-  context.space.set_missing_bytes_estimator([this](const Volume& volume, DiskId target) {
-    return planner_->estimate_missing_bytes(volume, target);
-  });
+  context.space.set_estimators({[this](const Volume& volume, DiskId target) {
+                                  return planner_->estimate_missing_bytes(volume, target);
+                                },
+                                std::bind_front(&CopyOperations::get_usage, this)});
 }
 
 void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessage& message) {
@@ -81,7 +82,7 @@ void CopyOperations::handle_copy_reports(const Disk& sender, const proto::Server
       report.set_stored_bytes(stored_bytes);
       report.set_last_sequence(last_sequence);
       planner_->on_copy_report(sender.id, report);
-      statistics_.record_copy_size(sender.id, report);
+      statistics_.record_copy_size(sender.id, report, context_.runtime.get_time());
     }
     return copies.size();
   });

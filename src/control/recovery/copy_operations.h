@@ -42,6 +42,12 @@ class CopyOperations final : public RecoveryContext {
   double get_request_rate(VolumeId volume) const override;
   double get_busiest_volume_rate(DiskId disk) const override;
   LoadLevel get_load_level(VolumeId volume) const override;
+  LoadLevel get_disk_load_level(const Disk& disk) const override {
+    return statistics_.get_load_level(disk, context_.runtime.get_time());
+  }
+  VolumeUsage get_usage(const Volume& volume) const override {
+    return statistics_.get_usage(volume, context_.runtime.get_time());
+  }
   SpaceLedger get_ledger(const Disk& disk) const override {
     return context_.space.get_ledger(disk);
   }

@@ -15,8 +15,11 @@ constexpr size_t kMaxSwapsPerUpdate = 25;
 constexpr size_t kMaxRestorationsPerCall = 40;
 // Each costs a search of all disks.
 constexpr size_t kMaxExaminedRebuilds = 8;
+constexpr size_t kMaxExaminedTargets = 64;
 constexpr int64_t kMaxIncomingMoves = 4;
-// A volume moves only to a disk whose reserved share of its capacity is lower by more than this.
+// With overcommit, an emptier volume would mainly move its reservation.
+constexpr uint64_t kMinUtilizedPercent = 5;
+// A volume moves only to a disk whose utilization is lower by more than this.
 constexpr double kUtilizationThreshold = 0.1;
 constexpr double kNearlyFullUtilizationThreshold = 0.02;
 // Roles swap only if the members' numbers of primaries, beyond half their copies, differ by more.
@@ -85,8 +88,12 @@ void Rebalancer::postpone_volume(VolumeId volume, MonotonicTime now) {
       now + std::chrono::seconds(context_.get_state().settings.server_wait_seconds());
 }
 
+uint64_t Rebalancer::get_utilized_bytes(const Volume& volume) const {
+  return compute_utilized_bytes(context_.get_state().settings, volume, context_.get_usage(volume));
+}
+
 void Rebalancer::start_move(const Volume& volume, Move move) {
-  add_pending_change(moves_[volume.id] = {move, volume.get_reserved_bytes()}, 1);
+  add_pending_change(moves_[volume.id] = {move, get_utilized_bytes(volume)}, 1);
   on_move_started_(volume.id);
 }
 
@@ -214,7 +221,6 @@ void Rebalancer::examine_disks() {
 // already shares one.
 void Rebalancer::move_volume_to(const Disk& target) {
   const ClusterState& state = context_.get_state();
-  const uint64_t reservable_bytes = context_.get_reservable_bytes(target.id, nullptr);
   double best_limit = get_max_utilization(target);
   const Volume* best_volume = nullptr;
   DiskId best_outgoing_disk{};
@@ -223,12 +229,17 @@ void Rebalancer::move_volume_to(const Disk& target) {
     if (!are_independent(partner, target)) continue;
     for (const VolumeId volume_id : partner.volumes) {
       const Volume& volume = *state.volumes.find(volume_id);
-      if (!volume.is_member(partner_id) || volume.get_reserved_bytes() > reservable_bytes) continue;
+      if (!volume.is_member(partner_id)) continue;
       const Disk& outgoing_disk = *state.disks.find(volume.get_other_member(partner_id));
       const double limit = get_target_utilization_limit(outgoing_disk);
       if (limit <= best_limit || !is_movable(volume)) continue;
 
-      const auto size_bytes = static_cast<int64_t>(volume.get_reserved_bytes());
+      const uint64_t utilized_bytes = get_utilized_bytes(volume);
+      if (utilized_bytes < volume.get_reserved_bytes() / 100 * kMinUtilizedPercent ||
+          context_.get_reservable_bytes(target.id, &volume) < volume.get_reserved_bytes()) {
+        continue;
+      }
+      const auto size_bytes = static_cast<int64_t>(utilized_bytes);
       if (get_min_utilization(outgoing_disk, size_bytes) < get_max_utilization(target, size_bytes))
         continue;
       if (!keeps_separation(volume, outgoing_disk, target)) continue;
@@ -304,18 +315,19 @@ const Disk* Rebalancer::choose_disk_to_clear(const Volume& volume) const {
 // Moves the first copy that has a target to the emptiest one.
 void Rebalancer::move_volume_from(const Disk& source) {
   const ClusterState& state = context_.get_state();
-  std::vector<std::pair<uint64_t, const Disk*>> targets;
+  std::vector<const Disk*> targets;
   for (const Disk* disk : state.disks_by_index) {
-    if (can_receive(disk->id))
-      targets.emplace_back(context_.get_reservable_bytes(disk->id, nullptr), disk);
+    if (can_receive(disk->id)) targets.push_back(disk);
   }
-  std::ranges::stable_sort(targets, std::greater(), [](const auto& entry) { return entry.first; });
+  std::ranges::stable_sort(targets, {},
+                           [this](const Disk* disk) { return get_max_utilization(*disk); });
+  if (targets.size() > kMaxExaminedTargets) targets.resize(kMaxExaminedTargets);
   for (const VolumeId id : source.volumes) {
     const Volume& volume = *state.volumes.find(id);
-    if (!is_movable(volume)) continue;
-    for (const auto& [free_bytes, target] : targets) {
-      if (free_bytes < volume.get_reserved_bytes()) break;
-      if (keeps_separation(volume, source, *target))
+    if (!is_movable(volume) || get_utilized_bytes(volume) == 0) continue;
+    for (const Disk* target : targets) {
+      if (keeps_separation(volume, source, *target) &&
+          context_.get_reservable_bytes(target->id, &volume) >= volume.get_reserved_bytes())
         return start_move(volume, {source.id, target->id});
     }
   }

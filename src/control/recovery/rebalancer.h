@@ -1,6 +1,6 @@
 #pragma once
 
-// Evens out reserved space and primaries, and separates members that share a zone. Every action
+// Evens out space and primaries, and separates members that share a zone. Every action
 // strictly reduces an imbalance that exceeds a threshold, so a balanced cluster stays at rest.
 
 #include <functional>
@@ -51,12 +51,13 @@ class Rebalancer {
 
   bool is_movable(const Volume& volume) const;
   bool can_receive(DiskId disk) const;
-  // Bounds of the reserved share after the active moves, each of which may or may not be reflected
-  // in the reservations yet. A source uses the lower bound and a target the upper one.
+  // Bounds of the utilization after the active moves, each of which may or may not be reflected
+  // in the ledger yet. A source uses the lower bound and a target the upper one.
   double get_min_utilization(const Disk& disk, int64_t removed_bytes = 0) const;
   double get_max_utilization(const Disk& disk, int64_t added_bytes = 0) const;
-  // A copy on `source` moves only to a disk whose reserved share is below the result.
+  // A copy on `source` moves only to a disk whose utilization is below the result.
   double get_target_utilization_limit(const Disk& source) const;
+  uint64_t get_utilized_bytes(const Volume& volume) const;
   void start_move(const Volume& volume, Move move);
   void add_pending_change(const ActiveMove& active, int64_t sign);
   void examine_volumes();

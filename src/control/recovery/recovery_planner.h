@@ -79,6 +79,9 @@ class RecoveryContext {
   virtual double get_busiest_volume_rate(DiskId disk) const = 0;
   // The highest one of the leader, and of the disks and event loops with a copy of `volume`.
   virtual LoadLevel get_load_level(VolumeId volume) const = 0;
+  // Of the disk and its event loop.
+  virtual LoadLevel get_disk_load_level(const Disk& disk) const = 0;
+  virtual VolumeUsage get_usage(const Volume& volume) const = 0;
 
   // See SpaceAccounts. `volume` may be null.
   virtual SpaceLedger get_ledger(const Disk& disk) const = 0;

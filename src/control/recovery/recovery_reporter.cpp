@@ -201,7 +201,8 @@ void RecoveryReporter::describe_recovery(proto::ClusterStatus& status) const {
   std::vector<std::string> limited_servers;
   for (const auto* disk : inputs_.context.get_state().disks_by_index) {
     const DiskStatus& disk_status = inputs_.context.get_disk_status(disk->id);
-    if (!disk->is_lost && disk_status.is_reachable && disk_status.lacks_spare_space)
+    if (!disk->is_lost && disk_status.is_reachable && disk_status.lacks_spare_space &&
+        !disk_status.is_exhausted)
       limited_servers.push_back(disk->server->name);
   }
   if (!limited_servers.empty()) {

@@ -136,6 +136,10 @@ class ScriptedRecoveryContext : public RecoveryContext {
   double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
   LoadLevel get_load_level(VolumeId /*volume*/) const override { return LoadLevel::kBusy; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
+  LoadLevel get_disk_load_level(const Disk& /*disk*/) const override { return disk_load_level; }
+  VolumeUsage get_usage(const Volume& volume) const override {
+    return usages.contains(volume.id) ? usages.at(volume.id) : VolumeUsage{};
+  }
   SpaceLedger get_ledger(const Disk& disk) const override {
     return {state.settings, disk, statuses.at(disk.id)};
   }
@@ -194,6 +198,8 @@ class ScriptedRecoveryContext : public RecoveryContext {
   std::map<VolumeId, SentDirective> directives;
   std::map<DiskId, proto::RateLease> leases;
   std::map<VolumeId, double> request_rates;
+  std::map<VolumeId, VolumeUsage> usages;
+  LoadLevel disk_load_level = LoadLevel::kBusy;
   double busiest_volume_rate = 0;
   uint64_t last_number = 0;
   std::unique_ptr<RecoveryPlanner> planner;

@@ -107,7 +107,7 @@ class VolumePlanner {
   bool has_outgrown_disk(DiskId disk) const {
     const std::optional<uint64_t> limit_bytes =
         context_.get_ledger(*context_.get_state().disks.find(disk)).get_replay_limit_bytes(volume_);
-    return limit_bytes && sizes_.estimate_missing_bytes(volume_, disk) > *limit_bytes &&
+    return limit_bytes && sizes_.estimate_missing_bytes(volume_, disk) >= *limit_bytes &&
            get_single_copy_ranges(disk).empty();
   }
 
@@ -541,6 +541,7 @@ class VolumePlanner {
   bool can_continue_move(DiskId target) const {
     const DiskAvailability& disk = get_disk(target);
     return !disk.is_draining && !is_excluded(target) &&
+           !context_.get_disk_status(target).is_exhausted &&
            (disk.is_writable || is_recently_absent(target));
   }
 

@@ -10,6 +10,10 @@ namespace {
 // A file system is nearly full once its free space is below this share of the stored data.
 constexpr uint64_t kMinFreePercentOfData = 25;
 
+uint64_t compute_percent(uint64_t size_bytes, const Disk& disk) {
+  return (size_bytes * 100 + disk.capacity_bytes / 2) / std::max<uint64_t>(disk.capacity_bytes, 1);
+}
+
 // One warning per volume that would fit on a server outside its pair, but not with its snapshots.
 std::vector<std::string> list_rebuild_warnings(const ClusterState& state,
                                                const LedgerSource& get_ledger) {
@@ -20,7 +24,8 @@ std::vector<std::string> list_rebuild_warnings(const ClusterState& state,
   std::vector<Target> targets;
   for (const Disk* disk : state.disks_by_index) {
     if (disk->is_lost || disk->server->mode != proto::MODE_ACTIVE) continue;
-    targets.push_back({get_ledger(*disk).get_reservable_bytes({.is_rebuild = true}), disk->server});
+    targets.push_back(
+        {get_ledger(*disk).get_reservable_bytes({CopyPurpose::kRebuild}), disk->server});
   }
   std::ranges::sort(targets, std::greater(), &Target::reservable_bytes);
   std::vector<std::string> warnings;
@@ -94,6 +99,33 @@ void describe_quarantined_space(const ClusterState& state, const HeartbeatMonito
         format_size(quarantined_bytes), name));
   }
   add_warnings("quarantine_space_low", warnings, status);
+}
+
+void describe_overcommitted_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                  const LedgerSource& get_ledger, proto::ClusterStatus& status) {
+  std::vector<const Disk*> disks;
+  for (const Disk* disk : state.disks_by_index) {
+    if (monitor.is_alive(*disk) && get_ledger(*disk).is_filling()) disks.push_back(disk);
+  }
+  std::ranges::stable_sort(disks, std::greater(), [&](const Disk* disk) {
+    return compute_percent(monitor.get_status(*disk).used_bytes, *disk);
+  });
+  std::vector<std::string> warnings;
+  for (const Disk* disk : disks) {
+    const DiskStatus& disk_status = monitor.get_status(*disk);
+    const std::string outlook =
+        disk_status.is_exhausted
+            ? "so its writes wait or move to other servers"
+            : fmt::format("and about {}% in an hour",
+                          compute_percent(get_ledger(*disk).get_forecast_bytes(), *disk));
+    warnings.push_back(fmt::format(
+        "server {} has reserved {}% of its capacity and stores {}%, {}; a zone's outage needs the "
+        "space above {}%: add servers, or trim or delete volumes",
+        disk->server->name, compute_percent(disk->reserved_bytes, *disk),
+        compute_percent(disk_status.used_bytes, *disk), outlook,
+        compute_percent(get_ledger(*disk).get_limit_bytes(/*is_rebuild=*/false), *disk)));
+  }
+  add_warnings("overcommitted_space_low", warnings, status);
 }
 
 void describe_file_system_space(const ClusterState& state, const HeartbeatMonitor& monitor,

@@ -15,6 +15,9 @@ void describe_snapshot_space(const ClusterState& state, const LedgerSource& get_
 // or `status` has the finding recovery_lacks_space.
 void describe_quarantined_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                                 const LedgerSource& get_ledger, proto::ClusterStatus& status);
+// Adds a warning for each of the fullest disks that are filling. See SpaceLedger::is_filling.
+void describe_overcommitted_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                                  const LedgerSource& get_ledger, proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose file system is nearly full, and will fill
 // before their capacity does.
 void describe_file_system_space(const ClusterState& state, const HeartbeatMonitor& monitor,

@@ -36,6 +36,7 @@ Result<> validate_settings(const proto::ClusterSettings& settings) {
   RETURN_IF_ERROR(
       check_range("recovery_policy", settings.recovery_policy(), 0, proto::RecoveryPolicy_MAX));
   RETURN_IF_ERROR(check_range("partner_count", settings.partner_count(), 2, 256));
+  RETURN_IF_ERROR(check_range("overcommit_percent", settings.overcommit_percent(), 100, 1000));
   RETURN_IF_ERROR(check_range("space_floor_percent", settings.space_floor_percent(), 0, 45));
   return check_range("space_reserve_percent", settings.space_reserve_percent(), 0, 45);
 }
@@ -59,6 +60,7 @@ proto::ClusterSettings make_default_settings() {
   settings.set_partner_count(16);
   settings.set_space_floor_percent(5);
   settings.set_space_reserve_percent(5);
+  settings.set_overcommit_percent(100);
   // A pass over 41 TB takes 11.3 days.
   settings.set_scrub_bytes_per_second(40 * kMiB);
   settings.set_is_rebalance_enabled(true);

@@ -21,4 +21,8 @@ using Budgets = std::array<uint64_t, 3>;
 
 Budgets get_budgets(const proto::ClusterSettings& settings);
 
+inline bool is_overcommit_enabled(const proto::ClusterSettings& settings) {
+  return settings.overcommit_percent() > 100;
+}
+
 }  // namespace buddy

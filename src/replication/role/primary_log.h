@@ -47,12 +47,11 @@ class PrimaryLog {
   bool is_buddy_full() const { return link_->get_condition() == proto::CONDITION_FULL_DISK; }
   // The buddy has no reservation, and its disk no spare space.
   bool is_buddy_limited() const {
-    return link_->get_space_shortage() != SpaceShortage::kNone &&
-           !view_.is_reserved(link_->get_peer());
+    return blocks_writes(link_->get_space_shortage(), view_.is_reserved(link_->get_peer()));
   }
   // The same for this copy.
   bool is_primary_limited() const {
-    return host_.get_space_shortage() != SpaceShortage::kNone && !view_.is_reserved(view_.primary);
+    return blocks_writes(host_.get_space_shortage(), view_.is_reserved(view_.primary));
   }
   // The write or zeroing that a full buddy has left unstored for kFullBuddyTimeout, or null. Every
   // later entry waits for it, so the epoch must end.

@@ -11,6 +11,7 @@ constexpr size_t kMaxVolumeCount = 6;
 constexpr size_t kMaxServerCount = 7;
 // 0 pauses re-copy.
 constexpr std::array<uint64_t, 4> kBudgets = {0, 64 * kKiB, 512 * kKiB, 100 * kMiB};
+constexpr std::array<uint32_t, 3> kOvercommitPercents = {100, 200, 1000};
 
 FaultRepair change_mode(const FaultTarget& target, proto::ServerMode mode) {
   SimulatedAdministrator& administrator = target.cluster.get_administrator();
@@ -67,6 +68,31 @@ FaultRepair resize_volume(const FaultTarget& target) {
     target.cluster.get_administrator().submit_request(
         make_resize_request(volume->name, volume->size_bytes + added_bytes));
   }
+  return {};
+}
+
+// It may name any server as the target, and may be cancelled at any step.
+FaultRepair move_volume(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  if (volume == nullptr) return {};
+  SimulatedCluster& cluster = target.cluster;
+  const DiskId source = target.random.generate_bool(0.5) ? volume->primary : volume->buddy;
+  proto::AdminRequest request =
+      make_move_request(volume->name, cluster.get_state().disks.find(source)->server->name,
+                        target.random.generate_bool(0.5) ? target.server.get_server_name() : "");
+  cluster.get_administrator().submit_request(request, [&cluster](const auto& reply) {
+    if (reply) ++cluster.get_observations().counters["control.move"];
+  });
+  if (target.random.generate_bool(0.7)) return {};
+  request.mutable_move_volume()->set_is_cancellation(true);
+  return [&cluster, request] { cluster.get_administrator().submit_request(request); };
+}
+
+FaultRepair change_overcommit(const FaultTarget& target) {
+  proto::AdminRequest request;
+  request.mutable_update_settings()->set_overcommit_percent(
+      target.random.select_element(kOvercommitPercents));
+  target.cluster.get_administrator().submit_request(request);
   return {};
 }
 
@@ -178,6 +204,8 @@ constexpr FaultKind kOperations[] = {
     {"budget_change", 1, change_budget, false},
     {"create", 2, create_volume, false},
     {"resize", 1, resize_volume, false},
+    {"move", 3, move_volume, false},
+    {"overcommit_change", 1, change_overcommit, false},
     {"recreate", 2, recreate_volume},
     {"migrate", 5, migrate_volume},
     {"delete", 1, delete_volume, false},

@@ -145,6 +145,7 @@ ClusterOptions generate_options(uint64_t seed) {
       .may_guests_force = random.generate_bool(0.5)};
   // With three zones, each zone is one host. Otherwise the zones are no guide to the hosts.
   if (options.server_count > 4 && random.generate_bool(0.5)) options.host_count = 3;
+  options.settings.set_overcommit_percent(select_value(random, {100U, 100U, 200U}));
   return options;
 }
 

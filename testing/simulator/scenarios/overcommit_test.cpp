@@ -1,0 +1,181 @@
+// Thin volumes whose sizes exceed the disks.
+
+#include <gmock/gmock.h>
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+using testing::HasSubstr;
+
+class OvercommitTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kVolumeBlocks = 256;
+  static constexpr uint64_t kStepBlocks = 16;
+
+  // With the default settings otherwise. `volumes` are empty, and take all that may be reserved.
+  void start_sold_out_cluster(uint32_t server_count, bool is_rebalance_enabled = true) {
+    ClusterOptions options{
+        .server_count = server_count, .capacity_bytes = 32 * kMiB, .io_timeout = 30min};
+    options.settings.set_overcommit_percent(200);
+    options.settings.set_is_rebalance_enabled(is_rebalance_enabled);
+    options.is_verbose = std::getenv("BUDDY_SIMULATOR_VERBOSE") != nullptr;
+    cluster.emplace(std::move(options));
+    cluster->set_sample_probabilities(/*for_acknowledgements=*/0, /*for_records=*/0.02);
+    while (true) {
+      const std::string name = fmt::format("thin-{}", volumes.size());
+      if (!cluster->execute_request(make_create_request(name, kVolumeBlocks * kBlockBytes))) break;
+      volumes.push_back(cluster->get_state().volume_ids.at(name));
+    }
+    for (const Disk* disk : cluster->get_state().disks_by_index) {
+      EXPECT_NEAR(disk->reserved_bytes, disk->capacity_bytes * 1.8 - kMiB, kMiB);
+    }
+  }
+
+  static double get_used_share(const SimulatedServer& server) {
+    const SpaceUsage usage = server.list_stores().at(0)->get_space_usage();
+    return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+  }
+
+  double get_mean_used_share() {
+    double sum = 0;
+    for (const SimulatedServer& server : cluster->get_servers()) sum += get_used_share(server);
+    return sum / static_cast<double>(cluster->get_servers().size());
+  }
+
+  std::vector<VolumeId> list_volumes_of(const SimulatedServer& server) {
+    return server.list_stores().at(0)->list_copies();
+  }
+
+  // Writes the next unwritten blocks, if there are any. False if that waits for 10 s.
+  [[nodiscard]] bool grow_volume(VolumeId id) {
+    if (written_blocks[id] == kVolumeBlocks) return true;
+    EXPECT_TRUE(cluster->attach_volume(id));
+    submit_blocks(id, VolumeHistory::Kind::kWrite, written_blocks[id], kStepBlocks);
+    written_blocks[id] += kStepBlocks;
+    return wait_for_replies();
+  }
+
+  void submit_blocks(VolumeId id, VolumeHistory::Kind kind, uint64_t first_block, uint64_t count) {
+    ++pending_count;
+    get_client().submit_request(id, kind, first_block * kSectorsPerBlock, count * kSectorsPerBlock,
+                                [this](const Result<>& result) {
+                                  EXPECT_TRUE(result) << result.error().message;
+                                  --pending_count;
+                                });
+  }
+
+  [[nodiscard]] bool wait_for_replies() {
+    return cluster->run_until([this] { return pending_count == 0; }, 10s);
+  }
+
+  // Returns the volume whose write waits.
+  VolumeId grow_until_blocked() {
+    for (const VolumeId id : volumes) {
+      while (written_blocks[id] < kVolumeBlocks) {
+        if (!grow_volume(id)) return id;
+      }
+    }
+    return {};
+  }
+
+  std::vector<VolumeId> volumes;
+  std::map<VolumeId, uint64_t> written_blocks;
+  size_t pending_count = 0;
+};
+
+TEST_F(OvercommitTest, FillsUnevenlyTo85PercentAndThenLosesAZone) {
+  start_sold_out_cluster(/*server_count=*/9);
+  // These grow three times as fast as the others, and would take over 130% of the server's
+  // capacity.
+  const std::vector<VolumeId> fast_volumes = list_volumes_of(cluster->get_servers()[1]);
+  for (int round = 0; get_mean_used_share() < 0.85; ++round) {
+    for (size_t index = 0; index < volumes.size() && get_mean_used_share() < 0.85; ++index) {
+      const bool is_fast = std::ranges::count(fast_volumes, volumes[index]) > 0;
+      if (!is_fast && (index + round) % 3 != 0) continue;
+      ASSERT_TRUE(grow_volume(volumes[index]));
+      cluster->run_for(100ms);
+    }
+  }
+  cluster->run_for(30s);
+  for (const SimulatedServer& server : cluster->get_servers())
+    EXPECT_LT(get_used_share(server), 0.9);
+  EXPECT_THAT(get_finding("overcommitted_space_low"), HasSubstr("add servers"));
+
+  const uint64_t full_copy_bytes = cluster->get_state().full_copy_bytes;
+  for (size_t index = 0; index < 9; index += 3)
+    cluster->isolate_process(cluster->get_servers()[index]);
+  // The distinct blocks take the reserve of 5%.
+  Random& random = cluster->get_world().get_random();
+  for (Duration time = 0s; time < 10min; time += 100ms) {
+    submit_blocks(random.select_element(volumes), VolumeHistory::Kind::kWrite,
+                  random.generate_between(0, 16) * 15, 1);
+    cluster->run_for(100ms);
+  }
+  ASSERT_TRUE(wait_for_replies());
+  EXPECT_LT(cluster->get_longest_stall(), 1s);
+  EXPECT_EQ(cluster->get_state().full_copy_bytes, full_copy_bytes);
+  expect_convergence();
+}
+
+TEST_F(OvercommitTest, WritesLeaveADiskThatFillsWithoutRebalancing) {
+  start_sold_out_cluster(/*server_count=*/6, /*is_rebalance_enabled=*/false);
+  for (const VolumeId id : list_volumes_of(cluster->get_servers()[1])) {
+    while (written_blocks[id] < kVolumeBlocks) ASSERT_TRUE(grow_volume(id));
+  }
+  expect_convergence();
+}
+
+TEST_F(OvercommitTest, WritesWaitOnFullDisksUntilATrim) {
+  start_sold_out_cluster(/*server_count=*/2);
+  const VolumeId blocked = grow_until_blocked();
+  ASSERT_NE(blocked, VolumeId{});
+  EXPECT_THAT(get_finding("overcommitted_space_low"), HasSubstr("its writes wait"));
+  EXPECT_FALSE(cluster->execute_request(make_create_request("new", kBlockBytes)));
+
+  // The disks stay overcommitted, so the write must not fail.
+  proto::AdminRequest request;
+  request.mutable_update_settings()->set_overcommit_percent(100);
+  ASSERT_TRUE(cluster->execute_request(request));
+  cluster->run_for(1min);
+  EXPECT_EQ(pending_count, 1);
+  EXPECT_TRUE(cluster->read_written_blocks(volumes[0]));
+  submit_blocks(volumes[0], VolumeHistory::Kind::kZero, 0, kVolumeBlocks);
+  EXPECT_TRUE(wait_for_replies());
+  expect_convergence();
+}
+
+TEST_F(OvercommitTest, FullDisksKeepTheRetainedCopiesUntilServersAreAdded) {
+  start_sold_out_cluster(/*server_count=*/3);
+  const SimulatedServer& absent = cluster->get_servers()[0];
+  const std::vector<VolumeId> retained = list_volumes_of(absent);
+  for (const VolumeId id : volumes) ASSERT_TRUE(grow_volume(id));
+  cluster->isolate_process(cluster->get_servers()[0]);
+  ASSERT_NE(grow_until_blocked(), VolumeId{});
+  cluster->run_for(5min);
+  for (const VolumeId id : retained) {
+    volume = id;
+    EXPECT_NE(find_copy(absent), nullptr);
+  }
+  cluster->add_server();
+  cluster->add_server();
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([this] { return pending_count == 0; }));
+  expect_convergence();
+}
+
+TEST_F(OvercommitTest, LostServerIsRebuiltAlthoughEverythingIsReserved) {
+  start_sold_out_cluster(/*server_count=*/4);
+  for (const VolumeId id : volumes) ASSERT_TRUE(grow_volume(id));
+  SimulatedServer& lost = cluster->get_servers()[1];
+  cluster->crash_server(lost);
+  ASSERT_TRUE(set_mode(lost, proto::MODE_REMOVED));
+  for (const VolumeId id : volumes) {
+    volume = id;
+    ASSERT_TRUE(wait_until_synchronized());
+  }
+}
+
+}  // namespace
+}  // namespace buddy
