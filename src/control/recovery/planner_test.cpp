@@ -620,6 +620,54 @@ TEST_F(PlannerTest, RebalancingMoveIsPostponedIfAFailoverRevertsItsSwap) {
   EXPECT_TRUE(world.run_until([&] { return !fills.empty(); }, 2min));
 }
 
+// B has all volumes, each with another partner.
+class HotServerTest : public PlannerTest {
+ protected:
+  static constexpr uint64_t kLoad = 10 * kMiB;
+
+  void add_busy_volumes(std::initializer_list<DiskId> partners) {
+    add_load(volume_);
+    for (const DiskId partner : partners) add_load(add_volume(partner, kB));
+  }
+
+  void add_load(const Volume& volume) {
+    usages[volume.id].write_load = kLoad;
+    for (const Copy& copy : volume.copies) statuses[copy.disk].load += kLoad;
+  }
+
+  size_t count_moves() const {
+    return std::ranges::count_if(state.volumes,
+                                 [](const auto& entry) { return entry.second.copies.size() > 2; });
+  }
+};
+
+TEST_F(HotServerTest, ShedsOneVolumeAtATimeAfterFiveMinutes) {
+  add_busy_volumes({kC, kD, DiskId{6}, DiskId{7}});
+  run_for(5min);
+  EXPECT_EQ(count_moves(), 0U);
+  run_for(1min);
+  ASSERT_EQ(count_moves(), 1U);
+  EXPECT_EQ(statuses[volume_.copies.back().disk].load, 0U);
+  run_for(20min);
+  EXPECT_EQ(count_moves(), 1U);
+}
+
+TEST_F(HotServerTest, KeepsAVolumeThatWouldMakeItsTargetAsHot) {
+  add_busy_volumes({});
+  run_for(20min);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(HotServerTest, ShedsNothingWhileLightlyLoadedOrDuringAnOutage) {
+  add_busy_volumes({kC, kD});
+  disk_load_level = LoadLevel::kLight;
+  run_for(20min);
+  disk_load_level = LoadLevel::kSaturated;
+  for (const DiskId disk : {DiskId{8}, DiskId{9}}) set_reachable(disk, false);
+  run_for(20min);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
 TEST_F(PlannerTest, NearlyFullDiskMovesACopyForASmallerDifference) {
   const auto set_reserved_percent = [&](uint64_t percent) {
     for (const DiskId id : all_disks) {

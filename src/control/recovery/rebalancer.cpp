@@ -55,10 +55,19 @@ void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
   // Each move ends with a replay of its own.
   const bool is_recovery_active = disks_.is_mass_outage() || urgent_fill_count > moves_.size();
   if (is_recovery_active) next_update_time_ = now + kDelayAfterRecovery;
+  if (is_recovery_active || moves_.contains(shed_volume_)) shedder_.reset_scores();
   if (now < next_update_time_ || !context_.get_state().settings.is_rebalance_enabled()) return;
   next_update_time_ = now + kUpdateInterval;
   examine_volumes();
   examine_disks();
+  shed_load(now);
+}
+
+void Rebalancer::shed_load(MonotonicTime now) {
+  const std::optional<LoadShedder::Choice> choice = shedder_.update(now);
+  if (!choice) return;
+  shed_volume_ = choice->volume->id;
+  start_move(*choice->volume, choice->move);
 }
 
 void Rebalancer::set_space_needed(VolumeId volume, bool is_needed) {
@@ -232,27 +241,28 @@ void Rebalancer::move_volume_to(const Disk& target) {
       if (!volume.is_member(partner_id)) continue;
       const Disk& outgoing_disk = *state.disks.find(volume.get_other_member(partner_id));
       const double limit = get_target_utilization_limit(outgoing_disk);
-      if (limit <= best_limit || !is_movable(volume)) continue;
+      if (limit <= best_limit || shedder_.was_recently_shed(volume_id)) continue;
 
       const uint64_t utilized_bytes = get_utilized_bytes(volume);
-      if (utilized_bytes < volume.get_reserved_bytes() / 100 * kMinUtilizedPercent ||
-          context_.get_reservable_bytes(target.id, &volume) < volume.get_reserved_bytes()) {
-        continue;
-      }
+      if (utilized_bytes < volume.get_reserved_bytes() / 100 * kMinUtilizedPercent) continue;
       const auto size_bytes = static_cast<int64_t>(utilized_bytes);
       if (get_min_utilization(outgoing_disk, size_bytes) < get_max_utilization(target, size_bytes))
         continue;
-      if (!keeps_separation(volume, outgoing_disk, target)) continue;
-      const std::string_view preferred_zone = context_.get_preferred_zone(volume);
-      if (outgoing_disk.server->zone == preferred_zone && target.server->zone != preferred_zone) {
-        continue;
-      }
+      if (!may_move(volume, outgoing_disk, target)) continue;
       best_limit = limit;
       best_volume = &volume;
       best_outgoing_disk = outgoing_disk.id;
     }
   }
   if (best_volume != nullptr) start_move(*best_volume, {best_outgoing_disk, target.id});
+}
+
+bool Rebalancer::may_move(const Volume& volume, const Disk& source, const Disk& target) const {
+  const std::string_view preferred_zone = context_.get_preferred_zone(volume);
+  return is_movable(volume) && !volume.is_member(target.id) && can_receive(target.id) &&
+         keeps_separation(volume, source, target) &&
+         (source.server->zone != preferred_zone || target.server->zone == preferred_zone) &&
+         context_.get_reservable_bytes(target.id, &volume) >= volume.get_reserved_bytes();
 }
 
 bool Rebalancer::keeps_separation(const Volume& volume, const Disk& outgoing_disk,

@@ -1,6 +1,6 @@
 #pragma once
 
-// Evens out space and primaries, and separates members that share a zone. Every action
+// Evens out space, primaries and load, and separates members that share a zone. Every action
 // strictly reduces an imbalance that exceeds a threshold, so a balanced cluster stays at rest.
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "control/recovery/load_shedder.h"
 #include "control/recovery/return_queue.h"
 #include "control/recovery/volume_plan.h"
 
@@ -69,6 +70,9 @@ class Rebalancer {
   bool should_restore_primary(const Volume& volume) const;
   void examine_disks();
   void move_volume_to(const Disk& target);
+  // Whether the copy on `source` may move to `target` only to even something out.
+  bool may_move(const Volume& volume, const Disk& source, const Disk& target) const;
+  void shed_load(MonotonicTime now);
   // Whether `target` is as far from the other member of `volume` as `outgoing_disk` is.
   bool keeps_separation(const Volume& volume, const Disk& outgoing_disk, const Disk& target) const;
   void make_rebuild_space(MonotonicTime now);
@@ -83,6 +87,8 @@ class Rebalancer {
   std::map<VolumeId, MonotonicTime> postponement_end_times_;
   std::map<DiskId, PendingChange> pending_changes_;
   ReturnQueue swaps_{std::bind_front(&RecoveryContext::get_load_level, &context_)};
+  LoadShedder shedder_{context_, disks_, std::bind_front(&Rebalancer::may_move, this)};
+  VolumeId shed_volume_{};
   MonotonicTime next_update_time_;
   std::set<VolumeId> volumes_without_space_;
   DiskId cleared_disk_{};  // Receives no move.
