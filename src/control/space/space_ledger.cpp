@@ -68,22 +68,28 @@ bool SpaceLedger::is_overcommitted() const {
          disk_.reserved_bytes - disk_.snapshot_bytes > disk_.capacity_bytes;
 }
 
+uint64_t SpaceLedger::get_warning_bytes() const {
+  return get_limit_bytes(/*is_rebuild=*/false) - get_percentage(kNearlyFullMarginPercent);
+}
+
 bool SpaceLedger::is_nearly_full() const {
-  const uint64_t free_bytes =
-      is_overcommit_enabled(settings_)
-          ? subtract_saturating(get_limit_bytes(/*is_rebuild=*/false), get_stored_bytes())
-          : get_reservable_bytes();
-  return free_bytes < get_percentage(kNearlyFullMarginPercent);
+  return get_warning_bytes() < (is_overcommit_enabled(settings_)
+                                    ? get_stored_bytes()
+                                    : get_reserved_bytes() + get_excess_bytes());
 }
 
 bool SpaceLedger::is_filling() const {
-  return is_overcommitted() && get_forecast_bytes() + get_percentage(kNearlyFullMarginPercent) >
-                                   get_limit_bytes(/*is_rebuild=*/false);
+  return is_overcommitted() && get_warning_bytes() < get_forecast_bytes();
 }
 
 double SpaceLedger::get_utilization(int64_t added_bytes) const {
+  // Data goes before growth: the disk that is fuller now must not be a target.
+  const uint64_t max_growth_bytes =
+      subtract_saturating(get_warning_bytes(), get_stored_bytes()) / 2;
   const uint64_t bytes =
-      is_overcommit_enabled(settings_) ? get_forecast_bytes() : get_reserved_bytes();
+      is_overcommit_enabled(settings_)
+          ? get_stored_bytes() + std::min(expected_.growth_bytes, max_growth_bytes)
+          : get_reserved_bytes();
   return divide_by_capacity(static_cast<double>(bytes) + static_cast<double>(added_bytes));
 }
 

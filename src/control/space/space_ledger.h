@@ -73,7 +73,7 @@ class SpaceLedger {
   uint64_t get_stored_bytes() const;
   uint64_t get_forecast_bytes() const { return get_stored_bytes() + expected_.growth_bytes; }
   // The share of the capacity that rebalancing evens out, with `added_bytes`: with overcommit the
-  // forecast, else the reservations.
+  // data and its growth, else the reservations.
   double get_utilization(int64_t added_bytes = 0) const;
   // The same for placement, with a further copy. It also spreads the reservations that are empty.
   double get_placement_rank(uint64_t reserved_bytes) const;
@@ -103,6 +103,7 @@ class SpaceLedger {
   double divide_by_capacity(double size_bytes) const {
     return size_bytes / static_cast<double>(std::max<uint64_t>(disk_.capacity_bytes, 1));
   }
+  uint64_t get_warning_bytes() const;
   // What the disk stores outside its reservations.
   uint64_t get_excess_bytes() const;
 
