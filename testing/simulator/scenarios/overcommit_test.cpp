@@ -11,7 +11,7 @@ using testing::HasSubstr;
 
 class OvercommitTest : public ScenarioTest {
  protected:
-  static constexpr uint64_t kVolumeBlocks = 256;
+  static constexpr uint64_t kVolumeBlocks = 128;
   static constexpr uint64_t kStepBlocks = 16;
 
   // With the default settings otherwise. `volumes` are empty, and take all that may be reserved.
@@ -29,7 +29,7 @@ class OvercommitTest : public ScenarioTest {
       volumes.push_back(cluster->get_state().volume_ids.at(name));
     }
     for (const Disk* disk : cluster->get_state().disks_by_index) {
-      EXPECT_NEAR(disk->reserved_bytes, disk->capacity_bytes * 1.8 - kMiB, kMiB);
+      EXPECT_NEAR(disk->reserved_bytes, disk->capacity_bytes * 1.8, kMiB);
     }
   }
 
@@ -106,11 +106,11 @@ TEST_F(OvercommitTest, FillsUnevenlyTo85PercentAndThenLosesAZone) {
   const uint64_t full_copy_bytes = cluster->get_state().full_copy_bytes;
   for (size_t index = 0; index < 9; index += 3)
     cluster->isolate_process(cluster->get_servers()[index]);
-  // The distinct blocks take the reserve of 5%.
+  // The temporary buddies and the growth together take about 6% of the surviving capacity.
   Random& random = cluster->get_world().get_random();
   for (Duration time = 0s; time < 10min; time += 100ms) {
     submit_blocks(random.select_element(volumes), VolumeHistory::Kind::kWrite,
-                  random.generate_between(0, 16) * 15, 1);
+                  random.generate_between(0, 3) * 40, 1);
     cluster->run_for(100ms);
   }
   ASSERT_TRUE(wait_for_replies());
