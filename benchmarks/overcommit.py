@@ -54,7 +54,8 @@ class Guest:
 
 
 def print_phase(cluster: Cluster, name: str, start_time: float, max_wait_seconds: float) -> None:
-    servers = [server for server in cluster.query("server-admin", "list") if server["state"] != "down"]
+    servers = [server for server in cluster.query("server-admin", "list")
+               if server["state"] != "down"]
     shares = [100 * server["used_bytes"] / server["capacity_bytes"] for server in servers]
     status = cluster.query("status")
     print_figures(name, {
@@ -82,7 +83,8 @@ def fill_unevenly(cluster: Cluster, guests: dict[str, Guest], seconds: float) ->
     fast_names = {volume["name"] for volume in cluster.query("volume", "list")
                   if "server-2" in (volume["primary"], volume["buddy"])}
     capacity_bytes = cluster.query("status")["fleet"]["capacity_bytes"]
-    print(f"volumes={len(guests)} sold_percent={200 * len(guests) * VOLUME_BYTES / capacity_bytes:.0f}")
+    reserved_share = 2 * len(guests) * VOLUME_BYTES / capacity_bytes
+    print(f"volumes={len(guests)} reserved_percent={100 * reserved_share:.0f}")
     step_count = int(capacity_bytes * FILL_SHARE / 2 / STEP_BYTES)
     start_time = time.monotonic()
     max_wait_seconds = 0.0
@@ -101,7 +103,8 @@ def write_blocks(guests: list[Guest], seconds: float) -> float:
     for index in range(int(seconds * WRITES_PER_SECOND)):
         time.sleep(max(0, start_time + index / WRITES_PER_SECOND - time.monotonic()))
         offset = random.randrange(0, VOLUME_BYTES, stride_bytes)
-        max_wait_seconds = max(max_wait_seconds, random.choice(guests).write_data(offset, BLOCK_BYTES))
+        wait_seconds = random.choice(guests).write_data(offset, BLOCK_BYTES)
+        max_wait_seconds = max(max_wait_seconds, wait_seconds)
     return max_wait_seconds
 
 
@@ -110,19 +113,23 @@ def main() -> None:
     parser.add_argument("--fill-seconds", type=float, default=240)
     parser.add_argument("--outage-seconds", type=float, default=600)
     arguments = parser.parse_args()
-    with start_cluster(arguments.buddy, arguments.directory, "--servers", 9, "--capacity", "256M") as cluster:
+    options = ("--servers", 9, "--capacity", "256M")
+    with start_cluster(arguments.buddy, arguments.directory, *options) as cluster:
         guests = sell_all_space(cluster)
         start_time = time.monotonic()
-        print_phase(cluster, "fill", start_time, fill_unevenly(cluster, guests, arguments.fill_seconds))
+        max_wait_seconds = fill_unevenly(cluster, guests, arguments.fill_seconds)
+        print_phase(cluster, "fill", start_time, max_wait_seconds)
 
         processes = json.loads(cluster.control("ps", "--json"))
         zone = next(entry["zone"] for entry in processes if entry["name"] == "server-1")
-        pids = [entry["pid"] for entry in processes if entry["zone"] == zone and entry["role"] in ("server", "controller")]
+        pids = [entry["pid"] for entry in processes
+                if entry["zone"] == zone and entry["role"] in ("server", "controller")]
         start_time = time.monotonic()
         try:
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
-            print_phase(cluster, "outage", start_time, write_blocks(list(guests.values()), arguments.outage_seconds))
+            max_wait_seconds = write_blocks(list(guests.values()), arguments.outage_seconds)
+            print_phase(cluster, "outage", start_time, max_wait_seconds)
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
