@@ -168,6 +168,21 @@ def test_snapshot_export_is_read_only_and_ends_with_its_deletion(cluster):
     assert_contents(cluster, {**expected, "disk@first": expected["disk"]})
 
 
+@pytest.mark.shared_cluster
+def test_clone_has_the_limits_and_labels_of_its_command(cluster):
+    cluster.create_volume("disk", "1M", "--iops", 7, "--label", "kind=image")
+    cluster.run("snapshot", "create", "disk@base")
+    clone = cluster.run_json("volume", "clone", "disk@base", "clone", "--iops", 500, "--bandwidth",
+                             "10MiB/s", "--label", "vm=web", "--label", "tenant=a")
+    assert (clone["limits"], clone["labels"]) == (
+        {"max_operations_per_second": 500, "max_bytes_per_second": 10 * MIB},
+        ["tenant=a", "vm=web"])
+    plain = cluster.run_json("volume", "clone", "disk@base", "plain")
+    assert (plain["limits"]["max_operations_per_second"], plain["labels"]) == (0, [])
+    assert "KEY=VALUE" in cluster.run_failing("volume", "clone", "disk@base", "bad", "--label", "x")
+    assert len(cluster.run_json("volume", "list")) == 3
+
+
 def test_clone_reads_its_parent_until_it_has_copied_it(cluster):
     expected = create_history(cluster, "500G")
     cluster.run("budget", "set", "--server", "0")

@@ -9,6 +9,7 @@
 #include "admin/snapshot_requests.h"
 #include "admin/socket_requests.h"
 #include "cli/admin_command.h"
+#include "cli/volume_options.h"
 #include "cli/volume_size.h"
 #include "command_line/output.h"
 
@@ -77,7 +78,7 @@ class CloneCommand : public SnapshotCommand {
     options.add("NEW", name_, "The new volume's name").set_required();
     options.add_parsed("--size", size_bytes_, "Size, if larger than the snapshot's", "SIZE",
                        parse_volume_size, format_size);
-    options.add("--zone", zone_, "Preferred zone of the primary");
+    creation_.declare_options(options);
     declare_cell_option(options,
                         "The cell, which may first have to import the snapshot [default: the "
                         "snapshot's, or by free space once it has many clones]");
@@ -88,7 +89,7 @@ class CloneCommand : public SnapshotCommand {
     RETURN_IF_ERROR(request);
     proto::VolumeSpecification& volume = *request->mutable_create_volumes()->mutable_volumes(0);
     volume.set_size_bytes(size_bytes_.value_or(0));
-    volume.set_preferred_zone(zone_);
+    creation_.set_properties(volume);
     Result<proto::AdminReply> reply = call(*request);
     while (!reply && reply.error().message.starts_with(kUnfinishedImportPrefix)) {
       report_progress(reply.error().message);
@@ -107,7 +108,7 @@ class CloneCommand : public SnapshotCommand {
 
   std::string name_;
   std::optional<uint64_t> size_bytes_;
-  std::string zone_;
+  CreationOptions creation_;
 };
 
 class ListCommand : public AdminCommand {

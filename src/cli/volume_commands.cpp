@@ -9,6 +9,7 @@
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
 #include "cli/name_option.h"
+#include "cli/volume_options.h"
 #include "cli/volume_size.h"
 #include "cli/volume_traffic.h"
 #include "command_line/output.h"
@@ -40,11 +41,6 @@ std::string format_limits(const proto::VolumeLimits& limits) {
   }
   if (const uint64_t limit = limits.max_bytes_per_second()) parts.push_back(format_rate(limit));
   return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
-}
-
-google::protobuf::RepeatedPtrField<std::string> sort_labels(std::vector<std::string> labels) {
-  std::ranges::sort(labels);
-  return {labels.begin(), labels.end()};
 }
 
 void print_copies(const proto::VolumeDescription& volume) {
@@ -145,21 +141,7 @@ class VolumeCommand : public AdminCommand {
     }
   }
 
-  void declare_limits(OptionList& options) {
-    options.add("--iops", max_operations_per_second_, "Limit on requests per second; 0 is none");
-    options.add_rate("--bandwidth", max_bytes_per_second_, "Limit on throughput; 0 is none");
-  }
-
-  template <typename Message>
-  void set_limits(Message& message) const {
-    if (max_operations_per_second_)
-      message.set_max_operations_per_second(*max_operations_per_second_);
-    if (max_bytes_per_second_) message.set_max_bytes_per_second(*max_bytes_per_second_);
-  }
-
   std::string name_;
-  std::optional<uint64_t> max_operations_per_second_;
-  std::optional<uint64_t> max_bytes_per_second_;
 };
 
 class CreateCommand : public VolumeCommand {
@@ -170,10 +152,8 @@ class CreateCommand : public VolumeCommand {
                     parse_volume_size, format_size)
         .set_required();
     options.add("--count", count_, "Create NAME0 to NAME<count - 1> instead of NAME");
-    options.add("--zone", zone_, "Preferred zone of the primary");
-    options.add("--label", labels_, "KEY=VALUE, by which `volume list` can select");
+    creation_.declare_options(options);
     declare_cell_option(options, "The cell [default: by free space and load]");
-    declare_limits(options);
   }
 
   Result<> check_arguments() const override {
@@ -202,9 +182,7 @@ class CreateCommand : public VolumeCommand {
       proto::VolumeSpecification& volume = *request.mutable_create_volumes()->add_volumes();
       volume.set_name(count_ ? name_ + std::to_string(index) : name_);
       volume.set_size_bytes(size_bytes_);
-      volume.set_preferred_zone(zone_);
-      *volume.mutable_labels() = sort_labels(labels_);
-      set_limits(*volume.mutable_limits());
+      creation_.set_properties(volume);
     }
     return request;
   }
@@ -224,8 +202,7 @@ class CreateCommand : public VolumeCommand {
 
   uint64_t size_bytes_ = 0;
   std::optional<uint64_t> count_;
-  std::vector<std::string> labels_;
-  std::string zone_;
+  CreationOptions creation_;
 };
 
 Result<proto::VolumeState> parse_state(const std::string& text) {
@@ -464,11 +441,11 @@ class MoveCommand : public VolumeCommand {
 class LimitCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    declare_limits(options);
+    limits_.declare_options(options);
   }
 
   Result<> check_arguments() const override {
-    if (!max_operations_per_second_ && !max_bytes_per_second_) {
+    if (!limits_.max_operations_per_second && !limits_.max_bytes_per_second) {
       return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
     }
     return {};
@@ -477,9 +454,11 @@ class LimitCommand : public VolumeCommand {
   Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_set_volume_limits()->set_name(name_);
-    set_limits(*request.mutable_set_volume_limits());
+    limits_.set_limits(*request.mutable_set_volume_limits());
     return call_and_print(request);
   }
+
+  LimitOptions limits_;
 };
 
 class LabelCommand : public VolumeCommand {
