@@ -26,9 +26,12 @@ def run_timed_fio(uri: str, pattern: str, depth: int, seconds: float,
                    *options)
 
 
-def measure_longest_write_ms(uri: str, seconds: float) -> float:
-    output = run_command(*build_fio_command(uri, "randwrite", "4k", 4), DATA_SIZE, "--time_based",
-                         f"--runtime={seconds}", "--rate_iops=4000")
+def measure_longest_write_ms(uris: list[str], seconds: float) -> float:
+    """The volumes share 4,000 writes per second."""
+    program, _, *arguments = build_fio_command(uris[0], "randwrite", "4k", 4)
+    jobs = [word for uri in uris for word in ("--name=benchmark", f"--uri={uri}")]
+    output = run_command(program, *arguments, DATA_SIZE, "--time_based", f"--runtime={seconds}",
+                         f"--rate_iops={4000 // len(uris)}", "--group_reporting", *jobs)
     return float(json.loads(output[output.index("{"):])["jobs"][0]["write"]["lat_ns"]["max"]) / 1e6
 
 
@@ -38,17 +41,31 @@ def create_filled_volume(cluster: Cluster, name: str, size: str) -> str:
     return uri
 
 
-def measure_operations(cluster: Cluster, size: str) -> None:
-    name = f"operations-{size}"
-    uri = create_filled_volume(cluster, name, size)
-    figures = {"longest_write_without_ms": measure_longest_write_ms(uri, 4)}
+def measure_creation(cluster: Cluster, names: list[str]) -> dict[str, float]:
+    """Takes ten snapshots of all `names` together, under load."""
+    uris = [cluster.get_uri(name) for name in names]
+    figures = {"longest_write_without_ms": measure_longest_write_ms(uris, 4)}
     with ThreadPoolExecutor() as executor:
-        load = executor.submit(measure_longest_write_ms, uri, 4)
+        load = executor.submit(measure_longest_write_ms, uris, 4)
         times = []
         for index in range(10):
             time.sleep(0.3)
-            times.append(time_buddy(cluster, "snapshot", "create", f"{name}@{index}"))
-        figures |= {"create_ms": statistics.median(times), "longest_write_ms": load.result()}
+            times.append(time_buddy(cluster, "snapshot", "create",
+                                    *(f"{name}@{index}" for name in names)))
+        return figures | {"create_ms": statistics.median(times), "longest_write_ms": load.result()}
+
+
+def measure_group(cluster: Cluster, volume_count: int) -> None:
+    prefix = f"group-{volume_count}-"
+    cluster.run("volume", "create", prefix, "--count", volume_count, "--size", "1G")
+    names = [f"{prefix}{index}" for index in range(volume_count)]
+    print_figures(f"group_{volume_count}", measure_creation(cluster, names))
+
+
+def measure_operations(cluster: Cluster, size: str) -> None:
+    name = f"operations-{size}"
+    uri = create_filled_volume(cluster, name, size)
+    figures = measure_creation(cluster, [name])
 
     cluster.run("snapshot", "create", f"{name}@earlier")
     run_fio(uri, "randwrite", "4k", 32, DATA_SIZE, "--number_ios=16384")
@@ -136,6 +153,9 @@ def main() -> None:
             measure_operations(cluster, size)
     with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
         measure_speed(cluster)
+    with start_cluster(options.buddy, options.directory, "--servers", 6, "--cells", 2) as cluster:
+        for volume_count in (2, 16):
+            measure_group(cluster, volume_count)
     with start_cluster(options.buddy, options.directory, "--servers", 9) as cluster:
         measure_boot_storm(cluster)
 

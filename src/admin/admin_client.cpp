@@ -165,28 +165,43 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
   return replies;
 }
 
+template <typename Value, typename State, typename Start>
+Result<Value> AdminClient::wait_with_state(Start start) {
+  State state;
+  Result<Value> result = wait_for_result<Value>([&](auto callback) { start(state, callback); });
+  if (own_loop_ != nullptr) return result;
+  // Only the loop's thread may destroy it.
+  return wait_for_result<Value>([&](auto callback) {
+    std::exchange(state, {});
+    callback(std::move(result));
+  });
+}
+
 template <typename Value, typename Start>
 Result<Value> AdminClient::call_primary(const std::string& name, Duration timeout, Start start) {
   const Result<CellId> cell = locate_volume(name);
   RETURN_IF_ERROR(cell);
-  const ClientOptions& options = admin_.get_cells().get_options();
-  auto addresses = find_controllers(options.cells, *cell);
-  RETURN_IF_ERROR(addresses);
-  // The root's referral then shows an outdated file.
-  PrimaryAccess access;
-  Result<Value> result = wait_for_result<Value>([&](auto callback) {
-    access.client =
-        create_client(loop_, {.controller_addresses = *addresses,
-                              .cells = *cell == kRootCell ? options.cells : CellAddresses(),
-                              .credential = options.credential,
-                              .io_timeout = limit_timeout(timeout)});
+  return wait_with_state<Value, PrimaryAccess>([&](PrimaryAccess& access, auto callback) {
+    auto client = admin_.get_cells().create_cell_client(*cell, limit_timeout(timeout));
+    if (!client) return callback(tl::unexpected(client.error()));
+    access.client = std::move(*client);
     start(access, callback);
   });
-  if (own_loop_ != nullptr) return result;
-  // Only the loop's thread may destroy them.
-  return wait_for_result<Value>([&](auto callback) {
-    std::exchange(access, {});
-    callback(std::move(result));
+}
+
+Result<FenceReport> AdminClient::fence_gateway(const std::string& gateway) {
+  return wait_with_state<FenceReport, std::unique_ptr<GatewayFence>>(
+      [&](auto& fence, auto callback) {
+        fence = std::make_unique<GatewayFence>(admin_.get_cells(), gateway, callback);
+      });
+}
+
+Result<SnapshotGroup> AdminClient::create_snapshot_group(const std::vector<GroupMember>& members) {
+  RETURN_IF_ERROR(validate_group(members));
+  return wait_with_state<SnapshotGroup, std::unique_ptr<SnapshotGroupCreation>>([&](auto& creation,
+                                                                                    auto callback) {
+    creation = std::make_unique<SnapshotGroupCreation>(
+        admin_, members, std::chrono::system_clock::now(), make_timeouts(kReplyTimeout), callback);
   });
 }
 

@@ -6,6 +6,8 @@
 #include <optional>
 
 #include "admin/cluster_admin.h"
+#include "admin/gateway_fence.h"
+#include "admin/snapshot_group.h"
 #include "client/client.h"
 #include "rpc/admin.pb.h"
 #include "runtime/io_uring_runtime.h"
@@ -56,6 +58,9 @@ class AdminClient {
   Result<proto::AttachmentResult> change_attachments(const std::string& name,
                                                      const proto::AttachmentChange& change,
                                                      Duration timeout = kDefaultLeaderTimeout);
+  // The report may be incomplete.
+  Result<FenceReport> fence_gateway(const std::string& gateway);
+  Result<SnapshotGroup> create_snapshot_group(const std::vector<GroupMember>& members);
   // See Client::request_reconnect.
   Result<> request_reconnect(const std::string& name);
   // Without `is_forced`, fails unless the volume is known not to be attached.
@@ -78,6 +83,9 @@ class AdminClient {
   // Calls start(callback) on the loop's thread, and waits for the callback's result.
   template <typename Value, typename Start>
   Result<Value> wait_for_result(Start start);
+  // Likewise with start(state, callback), and a State that lives on that thread meanwhile.
+  template <typename Value, typename State, typename Start>
+  Result<Value> wait_with_state(Start start);
   // Likewise with start(access, callback), and a new client of the cell of volume `name`.
   template <typename Value, typename Start>
   Result<Value> call_primary(const std::string& name, Duration timeout, Start start);

@@ -1,6 +1,7 @@
 #include "admin/admin_json.h"
 
 #include "admin/cluster_settings.h"
+#include "admin/gateway_fence.h"
 
 namespace buddy {
 namespace {
@@ -58,6 +59,21 @@ Json convert_to_json(const Message& message) {
     }
   }
   return object;
+}
+
+nlohmann::ordered_json describe_fence(const FenceReport& report) {
+  auto volumes = nlohmann::ordered_json::array();
+  for (const UnfencedVolume& volume : report.remaining_volumes) {
+    volumes.push_back({{"name", volume.name},
+                       {"is_known_attached", volume.is_known_attached},
+                       {"reason", volume.reason}});
+  }
+  auto cells = nlohmann::ordered_json::array();
+  for (const auto& [cell, error] : report.incomplete_cells)
+    cells.push_back({{"cell", to_integer(cell)}, {"reason", error.message}});
+  return {{"fenced_volumes", report.fenced_volumes},
+          {"remaining_volumes", volumes},
+          {"incomplete_cells", cells}};
 }
 
 }  // namespace buddy

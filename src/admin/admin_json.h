@@ -11,4 +11,8 @@ namespace buddy {
 // optional fields are null.
 nlohmann::ordered_json convert_to_json(const google::protobuf::Message& message);
 
+struct FenceReport;
+
+nlohmann::ordered_json describe_fence(const FenceReport& report);
+
 }  // namespace buddy

@@ -40,6 +40,17 @@ uint64_t CellCalls::get_session_count(CellId cell) const {
   return leader == leaders_.end() ? 0 : leader->second.get_session_count();
 }
 
+Result<std::unique_ptr<Client>> CellCalls::create_cell_client(CellId cell,
+                                                              Duration io_timeout) const {
+  const auto addresses = find_controllers(options_.cells, cell);
+  if (!addresses) return tl::unexpected(addresses.error());
+  // The root's referral then shows an outdated file.
+  return create_client(runtime_, {.controller_addresses = *addresses,
+                                  .cells = cell == kRootCell ? options_.cells : CellAddresses(),
+                                  .credential = options_.credential,
+                                  .io_timeout = io_timeout});
+}
+
 void CellCalls::call_cell(CellId cell, proto::AdminRequest request, const CallTimeouts& timeouts,
                           AdminCallback callback) {
   const auto addresses = find_controllers(options_.cells, cell);

@@ -34,6 +34,9 @@ class CellCalls {
   const ClientOptions& get_options() const { return options_; }
   uint64_t get_session_count(CellId cell) const;
 
+  // For requests to the primaries of `cell`.
+  Result<std::unique_ptr<Client>> create_cell_client(CellId cell, Duration io_timeout) const;
+
   void call_cell(CellId cell, proto::AdminRequest request, const CallTimeouts& timeouts,
                  AdminCallback callback);
   // Sends them side by side, and waits for every reply or timeout. `requests` is not empty.

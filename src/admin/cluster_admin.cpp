@@ -42,6 +42,8 @@ std::string get_subject_volume(const Request& request) {
       return request.create_snapshot().volume();
     case Request::kDeleteSnapshot:
       return request.delete_snapshot().volume();
+    case Request::kDecideSnapshot:
+      return request.decide_snapshot().volume();
     case Request::kRollBackVolume:
       return request.roll_back_volume().volume();
     case Request::kCreateVolumes:

@@ -1,8 +1,9 @@
-// /v1/volumes/{volume}/attachments.
+// /v1/volumes/{volume}/attachments and /v1/gateways.
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "admin/admin_json.h"
 #include "admin/attachment_requests.h"
 #include "api/operations.h"
 #include "rpc/validation.h"
@@ -114,12 +115,26 @@ Result<ApiReply> delete_attachment(const ApiCall& call) {
   return ApiReply{204};
 }
 
+Result<ApiReply> fence_gateway(const ApiCall& call) {
+  const std::string gateway = call.parameters["gateway"];
+  const Result<FenceReport> report = call.client.fence_gateway(gateway);
+  RETURN_IF_ERROR(report);
+  const Result<> completeness = report->check_complete(gateway);
+  if (completeness) return ApiReply{200, describe_fence(*report)};
+  if (!is_retryable(completeness.error().code)) return tl::unexpected(completeness.error());
+  const HttpsResponse failure = make_error_response(completeness.error());
+  ApiReply reply{failure.status, ApiJson::parse(failure.body)};
+  reply.body["fence"] = describe_fence(*report);
+  return reply;
+}
+
 }  // namespace
 
 void add_attachment_operations(OperationTable& operations) {
   operations.insert({{"list_attachments", list_attachments},
                      {"create_attachment", create_attachment},
-                     {"delete_attachment", delete_attachment}});
+                     {"delete_attachment", delete_attachment},
+                     {"fence_gateway", fence_gateway}});
 }
 
 }  // namespace buddy

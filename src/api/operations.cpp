@@ -26,13 +26,16 @@ Result<proto::AdminReply> ApiCall::scan_cluster(const proto::AdminRequest& reque
 }
 
 Result<> ApiCall::expect_volume(const std::string& text) const {
+  return parse_volume_id(text).map([this](VolumeId volume) { client.expect_volume(volume); });
+}
+
+Result<VolumeId> parse_volume_id(const std::string& text) {
   uint64_t id = 0;
   if (!absl::SimpleAtoi(text, &id) || id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not the id of a volume",
                       quote_text(text));
   }
-  client.expect_volume(VolumeId{id});
-  return {};
+  return VolumeId{id};
 }
 
 Result<ApiReply> wait_for_duplicate(const ApiCall& call,

@@ -40,6 +40,7 @@ void add_snapshot_operations(OperationTable& operations);
 void add_attachment_operations(OperationTable& operations);
 void add_status_operations(OperationTable& operations);
 
+Result<VolumeId> parse_volume_id(const std::string& text);
 ApiJson describe_snapshot(const std::string& volume_name,
                           const proto::SnapshotDescription& snapshot);
 

@@ -1,4 +1,4 @@
-// /v1/volumes/{volume}/snapshots.
+// /v1/volumes/{volume}/snapshots and /v1/snapshot-groups.
 
 #include "admin/snapshot_requests.h"
 #include "api/operations.h"
@@ -64,6 +64,25 @@ Result<ApiReply> create_snapshot(const ApiCall& call) {
   });
 }
 
+Result<ApiReply> create_snapshot_group(const ApiCall& call) {
+  std::vector<GroupMember> members;
+  for (const ApiJson& member : call.body["snapshots"]) {
+    const Result<VolumeId> volume = parse_volume_id(member["volume_id"]);
+    RETURN_IF_ERROR(volume);
+    members.push_back({member["volume"], member["name"], *volume});
+  }
+  return wait_for_duplicate(call, [&] {
+    return call.client.create_snapshot_group(members).map([&](const SnapshotGroup& group) {
+      ApiReply reply{group.is_new ? 201 : 200, {{"snapshots", ApiJson::array()}}};
+      for (size_t index = 0; index < members.size(); ++index) {
+        reply.body["snapshots"].push_back(
+            describe_snapshot(members[index].volume, group.snapshots[index]));
+      }
+      return reply;
+    });
+  });
+}
+
 Result<ApiReply> delete_snapshot(const ApiCall& call) {
   const std::string id = call.parameters["id"];
   RETURN_IF_ERROR(call.expect_volume(id.substr(0, id.find('-'))));
@@ -87,6 +106,7 @@ ApiJson describe_snapshot(const std::string& volume_name, const Snapshot& snapsh
           {"size_bytes", snapshot.size_bytes()},
           {"creation_time", snapshot.creation_time()},
           {"is_pending", snapshot.is_pending()},
+          {"group_id", snapshot.group_id()},
           {"dependent_clones", snapshot.clones()}};
 }
 
@@ -94,6 +114,7 @@ void add_snapshot_operations(OperationTable& operations) {
   operations.insert({{"list_snapshots", list_snapshots},
                      {"get_snapshot", get_snapshot},
                      {"create_snapshot", create_snapshot},
+                     {"create_snapshot_group", create_snapshot_group},
                      {"delete_snapshot", delete_snapshot}});
 }
 

@@ -1,11 +1,13 @@
-// buddy volume attach, detach, allow-handover and unlock.
+// buddy volume attach, detach, fence, allow-handover and unlock.
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_json.h"
 #include "admin/attachment_requests.h"
 #include "cli/admin_command.h"
 #include "cli/attachment_output.h"
 #include "cli/name_option.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {
@@ -139,6 +141,38 @@ class DetachCommand : public AttachmentCommand {
   bool requires_successor_ = false;
 };
 
+class FenceCommand : public AdminCommand {
+  void declare_options(OptionList& options) override {
+    add_name_option(options, "--gateway", gateway_, "The gateway, which need not be running")
+        .set_required();
+  }
+
+  Result<> execute() override {
+    const Result<FenceReport> report = get_client().fence_gateway(gateway_);
+    RETURN_IF_ERROR(report);
+    Result<> completeness = report->check_complete(gateway_);
+    if (is_json()) {
+      print_json(describe_fence(*report));
+      return completeness;
+    }
+    std::vector<TableRow> rows = {{"VOLUME", "RESULT"}};
+    for (const std::string& name : report->fenced_volumes) rows.push_back({name, "detached"});
+    for (const UnfencedVolume& volume : report->remaining_volumes) {
+      rows.push_back(
+          {volume.name, fmt::format("{} attached: {}", volume.is_known_attached ? "was" : "may be",
+                                    volume.reason)});
+    }
+    if (rows.size() > 1) {
+      print_table(rows);
+    } else if (completeness) {
+      fmt::print("No volume is attached at gateway {}.\n", gateway_);
+    }
+    return completeness;
+  }
+
+  std::string gateway_;
+};
+
 class AllowHandoverCommand : public AttachmentCommand {
   void declare_options(OptionList& options) override {
     AttachmentCommand::declare_options(options);
@@ -210,6 +244,8 @@ class ForgetClientsCommand : public Command {
 const CommandRegistration<AttachCommand> kAttach(
     "volume attach", "Give a client its own export or socket, and print it");
 const CommandRegistration<DetachCommand> kDetach("volume detach", "Take a volume from a client");
+const CommandRegistration<FenceCommand> kFence(
+    "volume fence", "Detach every volume from the gateway of a dead host");
 const CommandRegistration<AllowHandoverCommand> kAllowHandover(
     "volume allow-handover", "Let a VM that uses the bare name migrate");
 const CommandRegistration<UnlockCommand> kUnlock(

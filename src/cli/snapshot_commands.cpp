@@ -23,28 +23,61 @@ class SnapshotCommand : public AdminCommand {
         .set_required();
   }
 
-  Result<proto::AdminReply> call_if_valid(const Result<proto::AdminRequest>& request) {
-    return request.and_then([this](const auto& valid) { return call(valid); });
-  }
-
   std::string path_;
 };
 
-class CreateCommand : public SnapshotCommand {
-  Result<> execute() override {
-    const auto reply = call_if_valid(make_create_snapshot_request(path_));
+class CreateCommand : public AdminCommand {
+  void declare_options(OptionList& options) override {
+    options
+        .add("VOLUME@NAME", paths_,
+             "The snapshot, which is also its read-only NBD export. Several, of different "
+             "volumes, are taken at one point in time")
+        .set_required();
+  }
+
+  Result<> execute() override { return paths_.size() == 1 ? create_snapshot() : create_group(); }
+
+  Result<> create_snapshot() {
+    const std::string& path = paths_.front();
+    const auto reply = make_create_snapshot_request(path).and_then(
+        [this](const proto::AdminRequest& request) { return call(request); });
     RETURN_IF_ERROR(reply);
     for (const proto::SnapshotDescription& snapshot : reply->volume().snapshots()) {
-      if (path_.ends_with("@" + snapshot.name()) && print_if_json(snapshot)) return {};
+      if (path.ends_with("@" + snapshot.name()) && print_if_json(snapshot)) return {};
     }
-    fmt::print("Created {}.\n", path_);
+    fmt::print("Created {}.\n", path);
     return {};
   }
+
+  Result<> create_group() {
+    std::vector<GroupMember> members;
+    for (const std::string& path : paths_) {
+      const Result<proto::SnapshotName> name = parse_snapshot_name(path);
+      RETURN_IF_ERROR(name);
+      members.push_back({name->volume(), name->name()});
+    }
+    const Result<SnapshotGroup> group = get_client().create_snapshot_group(members);
+    RETURN_IF_ERROR(group);
+    if (!group->is_new) {
+      return make_error(ErrorCode::kAlreadyExists, "the snapshots {} already exist, as one group",
+                        fmt::join(paths_, ", "));
+    }
+    auto entries = nlohmann::ordered_json::array();
+    for (size_t index = 0; index < members.size(); ++index) {
+      entries.push_back(convert_to_json(group->snapshots[index]));
+      entries.back()["volume"] = members[index].volume;
+    }
+    is_json() ? print_json(entries) : fmt::print("Created {}.\n", fmt::join(paths_, ", "));
+    return {};
+  }
+
+  std::vector<std::string> paths_;
 };
 
 class DeleteCommand : public SnapshotCommand {
   Result<> execute() override {
-    RETURN_IF_ERROR(call_if_valid(make_delete_snapshot_request(path_)));
+    RETURN_IF_ERROR(make_delete_snapshot_request(path_).and_then(
+        [this](const proto::AdminRequest& request) { return call(request); }));
     is_json() ? print_json({{"deleted", path_}}) : fmt::print("Deleted {}.\n", path_);
     return {};
   }
@@ -180,7 +213,7 @@ class ListCommand : public AdminCommand {
 
 const GroupRegistration kGroup("snapshot", "Create, list and delete snapshots of volumes");
 const CommandRegistration<CreateCommand> kCreate(
-    "snapshot create", "Take a crash-consistent snapshot, also of an attached volume");
+    "snapshot create", "Take a crash-consistent snapshot of one or several volumes, also attached");
 const CommandRegistration<ListCommand> kList(
     "snapshot list", "List a volume's snapshots, or the space that all snapshots hold");
 const CommandRegistration<DeleteCommand> kDelete(

@@ -157,6 +157,8 @@ class OpenVolume {
   // A view keeps the volume open. Its detach() waits for its requests and changes no attachment,
   // and after its destruction none of its requests is sent or repeated.
   virtual std::shared_ptr<AttachedVolume> create_view(VolumeAccess access) = 0;
+  // Returns the identifier of a WriteHold at the primary, for a snapshot of a group.
+  virtual void hold_writes(Callback<uint64_t> callback) = 0;
   // Runs after `volume resize --reconnect`. The handler must not destroy the volume.
   virtual void set_reconnect_handler(std::function<void()> handler) = 0;
 };

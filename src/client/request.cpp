@@ -69,6 +69,14 @@ void pass_result(VolumeRequest& request,
       .inherited_table = {reinterpret_cast<const char*>(payload.data()), payload.size()}});
 }
 
+void pass_result(VolumeRequest& request, const AttachedVolume::Callback<uint64_t>& callback) {
+  ByteSpan payload = request.data.span();
+  uint64_t id = 0;
+  if (!consume_struct(payload, id))
+    return callback(make_error(ErrorCode::kProtocolViolation, "malformed identifier of a hold"));
+  callback(id);
+}
+
 }  // namespace
 
 Result<proto::AttachmentResult> decode_attachment_result(const Buffer& payload) {

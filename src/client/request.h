@@ -24,7 +24,7 @@ struct VolumeRequest {
                AttachedVolume::Callback<BufferList>,
                AttachedVolume::Callback<std::vector<BlockStatus>>,
                AttachedVolume::Callback<proto::AttachmentResult>,
-               AttachedVolume::Callback<VolumeReservation>>
+               AttachedVolume::Callback<VolumeReservation>, AttachedVolume::Callback<uint64_t>>
       callback;
   // For a control operation, which has no range: ClientRequest::length_bytes.
   uint64_t argument = 0;

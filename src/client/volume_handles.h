@@ -19,6 +19,9 @@ class VolumeHandle final : public OpenVolume,
   void change_attachments(proto::AttachmentChange change,
                           Callback<proto::AttachmentResult> callback) override;
   std::shared_ptr<AttachedVolume> create_view(VolumeAccess access) override;
+  void hold_writes(Callback<uint64_t> callback) override {
+    submit({.operation = Operation::kHoldWrites, .callback = std::move(callback)});
+  }
   void set_reconnect_handler(std::function<void()> handler) override {
     session_->set_reconnect_handler(std::move(handler));
   }

@@ -43,7 +43,7 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       query_sources_{context_,  registrar_, confirmer_, traffic_,      volume_statistics_,
                      gateways_, planner_,   outliers_,  log_verifier_, cells_.get()},
       queries_(sources, &query_sources_),
-      admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_,
+      admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_, survey_,
              imports_.get()),
       settings_timer_(runtime.create_timer([this] {
         for (const Disk* disk : context_.state.disks_by_index) send_settings(*disk);
@@ -80,6 +80,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   copies_.handle_message(*sender, message);
   lineages_.handle_message(*sender, message);
   gateways_.add_reports(*sender, message);
+  if (message.has_gateway_answer()) survey_.handle_answer(*sender, message.gateway_answer());
   for (const uint64_t volume : message.contested_volumes())
     routes_.push_route(VolumeId{volume}, WorkClass::kRoutes);
   volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time());

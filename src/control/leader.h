@@ -63,6 +63,7 @@ class Leader {
   CopyVerifier verifier_{context_, sessions_, copies_};
   Reconfigurator reconfigurator_;
   VolumeGateways gateways_{context_.state};
+  GatewaySurvey survey_{context_, sessions_, gateways_};
   RouteService routes_;
   VolumeStatistics volume_statistics_{context_.state};
   CopyOperations copies_;

@@ -29,6 +29,9 @@ inline constexpr Duration kHandoverInterval = 200ms;
 // The primary asks the controller to cancel a reservation that no request has used for this long.
 inline constexpr Duration kReservationTimeout = 10s;
 
+// No write waits longer for the WriteHolds of one primary.
+inline constexpr Duration kWriteHoldTimeout = 1s;
+
 struct ClientHello {
   static constexpr FrameType kType = FrameType::kClientHello;
   ClientId client{};
@@ -75,6 +78,8 @@ enum class Operation : uint32_t {
   // followed by the result of make_inherited_table.
   // length_bytes is the table's expected version, so a delayed request stalls no later client.
   kReserve,
+  // Begins a WriteHold, unless one is in force. The reply's payload is its 64-bit identifier.
+  kHoldWrites,
 };
 
 constexpr bool is_query(Operation operation) {

@@ -5,12 +5,17 @@
 #include <string>
 #include <string_view>
 
+#include <fmt/format.h>
+
 #include "common/identifiers.h"
+#include "common/units.h"
 #include "rpc/lineage.pb.h"
 
 namespace buddy {
 
 inline constexpr int kMaxSnapshotsPerVolume = 64;
+// After this long, the leader decides a group's snapshot without the command.
+inline constexpr Duration kGroupCommitTimeout = 10s;
 // The only snapshot of a volume with Lineage.import.
 inline constexpr std::string_view kImportSnapshotName = "content";
 // The VolumeDescription.reason of a volume whose lineage cannot change until it is confirmed.
@@ -60,9 +65,29 @@ inline bool is_pending(const proto::VolumeSnapshot& snapshot) {
   return snapshot.sequence() == 0;
 }
 
+// It has been taken, but the other snapshots of its group may not have been.
+inline bool is_uncommitted(const proto::VolumeSnapshot& snapshot) {
+  return !is_pending(snapshot) && snapshot.has_group() && !snapshot.group().is_committed();
+}
+
+inline uint64_t get_group_id(const proto::VolumeSnapshot& snapshot) {
+  return snapshot.group().id();
+}
+
+inline std::string format_group_id(uint64_t id) {
+  return fmt::format("{:016x}", id);
+}
+
 // Whether users can see the snapshot as taken. Its name then survives a restore with one old disk.
 inline bool is_published(const proto::VolumeSnapshot& snapshot) {
-  return !is_pending(snapshot) && !snapshot.is_unreplicated();
+  return !is_pending(snapshot) && !snapshot.is_unreplicated() && !is_uncommitted(snapshot);
+}
+
+// The sequence through which `lineage` holds the outcome of every snapshot entry.
+inline Sequence get_settled_sequence(const proto::Lineage& lineage) {
+  const auto uncommitted = std::ranges::find_if(lineage.snapshots(), is_uncommitted);
+  return uncommitted == lineage.snapshots().end() ? lineage.decided_sequence()
+                                                  : uncommitted->sequence() - 1;
 }
 
 // Whether the controller awaits a StoredLineage from each member.

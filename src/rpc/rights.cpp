@@ -69,6 +69,8 @@ Right get_required_right(const proto::AdminRequest& request) {
     case Request::kSetVolumeLabels:
     case Request::kCreateSnapshot:
     case Request::kDeleteSnapshot:
+    case Request::kDecideSnapshot:
+    case Request::kSurveyGateway:
     case Request::kRollBackVolume:
     case Request::kOpenSocket:
     case Request::kCheckSockets:

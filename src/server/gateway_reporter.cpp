@@ -8,7 +8,40 @@ namespace {
 // Bounds the time for which a call occupies the event loop.
 constexpr size_t kMaxScannedReplicas = 4096;
 
+void add_matches(const AttachmentState& state, const proto::GatewayQuery& query,
+                 proto::GatewayReport& match) {
+  if (state.table.empty()) return;
+  const proto::AttachmentTable table = decode_table(state.table).value();
+  for (const proto::Attachment& attachment : table.attachments()) {
+    if (attachment.role() != proto::Attachment::FENCED &&
+        std::ranges::binary_search(query.gateways(), attachment.gateway())) {
+      match.add_gateways(attachment.gateway());
+    }
+  }
+}
+
 }  // namespace
+
+// An uncommitted detach may be lost, and an uncommitted attach may have been acknowledged in the
+// previous epoch. So every table counts.
+void GatewayReporter::answer_query(const proto::GatewayQuery& query) {
+  proto::GatewayAnswer& answer = *host_.get_control_batch().mutable_gateway_answer();
+  answer.Clear();
+  answer.set_number(query.number());
+  for (const auto& [volume, replica] : replicas_.get_replicas()) {
+    if (!replica.is_primary()) continue;
+    answer.add_volumes(to_integer(volume));
+    answer.add_epochs(to_integer(replica.get_view().epoch));
+    const CopyState& copy = *host_.get_store().find_copy(volume);
+    proto::GatewayReport match;
+    match.set_volume(to_integer(volume));
+    add_matches(copy.attachment, query, match);
+    for (const LogEntry& entry : copy.tail) {
+      if (entry.kind == EntryKind::kAttach) add_matches(entry.attachment, query, match);
+    }
+    if (!match.gateways().empty()) *answer.add_matches() = std::move(match);
+  }
+}
 
 void GatewayReporter::send_reports_if_due() {
   Runtime& runtime = host_.get_runtime();

@@ -15,6 +15,7 @@ class GatewayReporter {
 
   // Call every kHeartbeatInterval.
   void send_reports_if_due();
+  void answer_query(const proto::GatewayQuery& query);
 
  private:
   ReplicaHost& host_;

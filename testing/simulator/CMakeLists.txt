@@ -1,2 +1,2 @@
-add_component(simulator buddy_checkers buddy_control buddy_frontend buddy_server)
+add_component(simulator buddy_admin buddy_checkers buddy_control buddy_frontend buddy_server)
 target_include_directories(buddy_simulator PUBLIC ${PROJECT_SOURCE_DIR}/testing)

@@ -38,13 +38,14 @@ bool needs_verified_log(const Request& request) {
 
 AdminService::AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
                            LineageService& lineages, QueryService& queries,
-                           LogVerifier& log_verifier, ImportService* imports)
+                           LogVerifier& log_verifier, GatewaySurvey& survey, ImportService* imports)
     : context_(context),
       changes_(changes),
       creator_(creator),
       lineages_(lineages),
       queries_(queries),
       log_verifier_(log_verifier),
+      survey_(survey),
       imports_(imports),
       backups_(context.log, context.connections),
       timer_(context.runtime.create_timer([this] { execute_waiting_calls(); })) {}
@@ -115,6 +116,7 @@ Result<> AdminService::execute_call(const Call& call) {
   if (needs_ticket(request)) return execute_change(call);
   if (request.has_describe_template() || request.has_import_snapshot())
     return execute_import_call(call);
+  if (request.has_survey_gateway()) return survey_.add_request(call.connection, request);
   if (request.has_restore_backup()) {
     if (!is_request_applied(context_.state, request.request_id())) {
       return make_error(
@@ -231,12 +233,16 @@ void AdminService::send_change_reply(const Call& call) {
           send_admin_result(context_.connections, connection, id, result);
         });
   }
-  if (!request.has_create_snapshot() && !request.has_roll_back_volume())
+  const proto::DecideSnapshot& decision = request.decide_snapshot();
+  if (!request.has_create_snapshot() && !request.has_roll_back_volume() && !decision.is_commit())
     return send_changed_object(call);
+  const auto send_outcome = [this, call](const Result<>& result) {
+    result ? send_changed_object(call) : send_result(call, result);
+  };
+  if (decision.is_commit())
+    return lineages_.call_when_published(decision.volume(), decision.group_id(), send_outcome);
   lineages_.call_when_finished(*get_changed_volume_name(request), request.request_id(),
-                               call.connection, [this, call](const Result<>& result) {
-                                 result ? send_changed_object(call) : send_result(call, result);
-                               });
+                               call.connection, send_outcome);
 }
 
 void AdminService::send_changed_object(const Call& call) {

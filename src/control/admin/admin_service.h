@@ -13,6 +13,7 @@
 
 #include "control/admin/backup_sender.h"
 #include "control/admin/change_writer.h"
+#include "control/admin/gateway_survey.h"
 #include "control/admin/query_service.h"
 #include "control/placement/volume_creator.h"
 
@@ -25,7 +26,7 @@ class AdminService {
   // `imports` is null in a cluster of one cell.
   AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
                LineageService& lineages, QueryService& queries, LogVerifier& log_verifier,
-               ImportService* imports);
+               GatewaySurvey& survey, ImportService* imports);
 
   void handle_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
@@ -57,6 +58,7 @@ class AdminService {
   LineageService& lineages_;
   QueryService& queries_;
   LogVerifier& log_verifier_;
+  GatewaySurvey& survey_;
   ImportService* const imports_;
   BackupSender backups_;
   std::list<Call> waiting_calls_;

@@ -61,7 +61,7 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_set_volume_labels()) return set_volume_labels(request);
   if (request.has_delete_volume()) return delete_volume(request);
   if (request.has_create_snapshot() || request.has_delete_snapshot() ||
-      request.has_roll_back_volume()) {
+      request.has_decide_snapshot() || request.has_roll_back_volume()) {
     return change_lineage(request);
   }
   if (request.confirm_restore().has_names()) return confirm_names(request);
@@ -215,6 +215,8 @@ Result<> ChangeWriter::change_lineage(const Request& request) {
   if (request.has_delete_snapshot()) {
     return lineages_.delete_snapshot(volume, request.delete_snapshot().name(), make_entry(request));
   }
+  if (request.has_decide_snapshot())
+    return decide_snapshot(context_, volume, request.decide_snapshot(), make_entry(request));
   const proto::RollBackVolume& rollback = request.roll_back_volume();
   Result<> result = lineages_.start_rollback(volume, rollback, make_entry(request));
   if (!result) lineages_.cancel_reservation(volume, rollback.reservation());

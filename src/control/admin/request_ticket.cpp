@@ -75,6 +75,7 @@ const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
   if (request.has_set_volume_labels()) return &request.set_volume_labels().name();
   if (request.has_create_snapshot()) return &request.create_snapshot().volume();
   if (request.has_delete_snapshot()) return &request.delete_snapshot().volume();
+  if (request.has_decide_snapshot()) return &request.decide_snapshot().volume();
   if (request.has_roll_back_volume()) return &request.roll_back_volume().volume();
   if (request.has_confirm_volume()) return &request.confirm_volume().name();
   return request.has_delete_volume() ? &request.delete_volume().name() : nullptr;

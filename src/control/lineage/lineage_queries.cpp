@@ -129,6 +129,7 @@ void describe_lineage(const ClusterState& state, const Volume& volume,
     described.set_size_bytes(snapshot.size_bytes());
     described.set_creation_time(snapshot.creation_time());
     described.set_is_pending(!is_published(snapshot));
+    if (snapshot.has_group()) described.set_group_id(format_group_id(get_group_id(snapshot)));
     for (std::string& name : list_clones(state, volume.id, snapshot.sequence())) {
       described.add_clones(std::move(name));
     }

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/name_list.h"
 #include "common/seeded_bug.h"
+#include "control/admin/query_service.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/reported_volume.h"
 #include "rpc/validation.h"
@@ -185,6 +186,11 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
     return {ErrorCode::kFailedPrecondition,
             fmt::format("volume '{}' was not reserved for the rollback", volume_name)};
   }
+  if (code == ErrorCode::kUnavailable) {
+    return {code, fmt::format("volume '{}' has admitted writes before its snapshot, because of a "
+                              "failover or a slow step",
+                              volume_name)};
+  }
   if (code == ErrorCode::kTimeout) {
     return {code, fmt::format("volume '{}' has not served for {} s, or the request's connection "
                               "has closed, so the snapshot is cancelled",
@@ -216,13 +222,20 @@ void queue_snapshot_deletion(LeaderContext& context, const Volume& volume, const
   queue_lineage(context, volume, std::move(lineage), std::move(entry));
 }
 
+void queue_snapshot_failure(LeaderContext& context, const Volume& volume, const Snapshot& snapshot,
+                            ErrorCode code, proto::LogEntry entry) {
+  context.queue.add_entry(make_failure_entry(snapshot.request_id(), code));
+  queue_snapshot_deletion(context, volume, snapshot.name(), std::move(entry));
+}
+
 proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
                                      Sequence last_snapshot_sequence) {
   set_revision(lineage, revision);
   lineage.set_decided_reservation(to_integer(revision));
   erase_snapshots(lineage, is_pending);
   // The lost log may have published them.
-  for (Snapshot& snapshot : *lineage.mutable_snapshots()) snapshot.clear_is_unreplicated();
+  for (Snapshot& snapshot : *lineage.mutable_snapshots())
+    snapshot.set_is_unreplicated(is_uncommitted(snapshot));
   lineage.clear_former_parent();
   lineage.set_restored_sequence(last_snapshot_sequence);
   return lineage;
@@ -274,6 +287,10 @@ Result<> LineageService::create_snapshot(const Volume& volume, const proto::Crea
   snapshot.set_size_bytes(volume.size_bytes);
   snapshot.set_creation_time(request.creation_time());
   snapshot.set_request_id(entry.request().id());
+  if (request.has_group()) {
+    RETURN_IF_ERROR(validate_membership(volume, request.group()));
+    *snapshot.mutable_group() = request.group();
+  }
   queue_lineage(context_, volume, std::move(lineage), std::move(entry));
   return {};
 }
@@ -287,11 +304,11 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
                       quote_text(volume.name + "@" + name));
   }
   RETURN_IF_ERROR(check_no_clones(context_.state, volume, *snapshot));
-  if (is_published(*snapshot)) {
-    RETURN_IF_ERROR(check_clones_are_known(context_.state, volume));
-  } else {
-    context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
+  if (!is_published(*snapshot)) {
+    queue_snapshot_failure(context_, volume, *snapshot, ErrorCode::kCancelled, std::move(entry));
+    return {};
   }
+  RETURN_IF_ERROR(check_clones_are_known(context_.state, volume));
   queue_snapshot_deletion(context_, volume, name, std::move(entry));
   return {};
 }
@@ -354,6 +371,17 @@ void LineageService::call_when_finished(const std::string& volume_name, uint64_t
   timer_->start(0s);
 }
 
+void LineageService::call_when_published(const std::string& volume_name, uint64_t group_id,
+                                         Callback callback) {
+  const Result<const Snapshot*> snapshot =
+      find_volume(context_.state, volume_name).and_then([&](const Volume* volume) {
+        return find_group_snapshot(*volume, group_id);
+      });
+  if (!snapshot) return callback(tl::unexpected(snapshot.error()));
+  call_when_finished(volume_name, (*snapshot)->request_id(), {}, std::move(callback));
+  waiters_.back().awaits_commit = true;
+}
+
 void LineageService::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::LineageReport& report : message.lineage_reports()) {
     handle_report(sender, report);
@@ -384,6 +412,10 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
   proto::Lineage lineage = volume->get_lineage();
   if (report.snapshot_sequence() > lineage.decided_sequence()) {
     return decide_snapshots(*volume, report);
+  }
+  if (report.overdue_group_id() != 0) {
+    groups_.resolve_snapshot(*volume, report.overdue_group_id());
+    if (context_.has_pending_change(volume->id)) return;
   }
   if (lineage.has_rollback() && report.rollback_request_id() == lineage.rollback().request_id()) {
     lineage.clear_rollback();
@@ -492,6 +524,10 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
       if (context_.runtime.get_time() >= reconnect_deadline_) cancel_snapshot(volume, snapshot);
       return;  // The primary repeats its report.
     }
+    if (snapshot.has_group() && snapshot.group().hold_id() != report.snapshot_hold_id() &&
+        !is_bug_seeded("group_snapshot_needs_no_hold")) {
+      return queue_snapshot_failure(context_, volume, snapshot, ErrorCode::kUnavailable);
+    }
     snapshot.set_sequence(sequence);
     snapshot.set_is_unreplicated(!is_bug_seeded("snapshot_is_published_before_stored"));
     // The volume may have grown, and been written there, since the request.
@@ -555,7 +591,8 @@ std::optional<Result<>> LineageService::get_outcome(const Waiter& waiter) const 
   const proto::Lineage& lineage = state.volumes.find(entry->second)->get_lineage();
   if (lineage.rollback().request_id() == waiter.request_id) return std::nullopt;
   if (const Snapshot* snapshot = find_snapshot(lineage, waiter.request_id, &Snapshot::request_id)) {
-    if (is_published(*snapshot)) return Result<>();
+    if (is_published(*snapshot) || (is_uncommitted(*snapshot) && !waiter.awaits_commit))
+      return Result<>();
     if (is_pending(*snapshot) || context_.runtime.get_time() < waiter.deadline) return std::nullopt;
     return make_error(ErrorCode::kTimeout,
                       "a server of volume '{}' has not stored snapshot '{}' within {} s; the "

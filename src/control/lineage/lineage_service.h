@@ -15,6 +15,7 @@
 #include <map>
 #include <memory>
 
+#include "control/lineage/group_decider.h"
 #include "control/placement/placement.h"
 
 namespace buddy {
@@ -27,6 +28,11 @@ void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage 
 // As queue_lineage. No clone or rollback reads from the snapshot.
 void queue_snapshot_deletion(LeaderContext& context, const Volume& volume, const std::string& name,
                              proto::LogEntry entry = {});
+
+// The same for an unpublished `snapshot`, whose request then fails with `code`.
+void queue_snapshot_failure(LeaderContext& context, const Volume& volume,
+                            const proto::VolumeSnapshot& snapshot, ErrorCode code,
+                            proto::LogEntry entry = {});
 
 // For a restore. A pending snapshot may have been taken since, and must not be taken again. A
 // rollback stays, because it may be running, and it runs only under its reservation.
@@ -60,6 +66,8 @@ class LineageService {
   // snapshot is taken only while a `connection` of its request is open.
   void call_when_finished(const std::string& volume_name, uint64_t request_id,
                           ConnectionId connection, Callback callback);
+  // The same, once the committed snapshot of the group is published.
+  void call_when_published(const std::string& volume_name, uint64_t group_id, Callback callback);
 
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
   void handle_state_change();
@@ -72,6 +80,7 @@ class LineageService {
     ConnectionId connection{};
     MonotonicTime deadline;  // For a snapshot.
     Callback callback;
+    bool awaits_commit = false;
   };
 
   void handle_report(const Disk& sender, const proto::LineageReport& report);
@@ -94,6 +103,7 @@ class LineageService {
 
   LeaderContext& context_;
   Placement& placement_;
+  GroupDecider groups_{context_};
   // Until then, the commands that waited for the previous leader may repeat their requests.
   const MonotonicTime reconnect_deadline_;
   std::list<Waiter> waiters_;

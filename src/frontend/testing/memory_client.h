@@ -126,6 +126,7 @@ class MemoryVolume final : public OpenVolume, public std::enable_shared_from_thi
   }
 
   std::shared_ptr<AttachedVolume> create_view(VolumeAccess access) override;
+  void hold_writes(Callback<uint64_t>) override { fail_unsupported(); }
 
   void set_reconnect_handler(std::function<void()> handler) override {
     cluster_.on_reconnect = std::move(handler);

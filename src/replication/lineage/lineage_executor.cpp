@@ -16,7 +16,8 @@ void LineageExecutor::poll() {
 bool LineageExecutor::is_settled() const {
   const proto::Lineage& lineage = view_.get_lineage();
   return !is_reported_ && !reservation_.is_in_force() && !lineage.has_rollback() &&
-         std::ranges::none_of(lineage.snapshots(), is_pending);
+         std::ranges::none_of(lineage.snapshots(), is_pending) &&
+         std::ranges::none_of(lineage.snapshots(), is_uncommitted);
 }
 
 void LineageExecutor::advance_requests() {
@@ -55,7 +56,11 @@ void LineageExecutor::take_pending_snapshot() {
   if (newest > lineage.decided_sequence() || !log_.can_append(EntryKind::kSnapshot, 0)) return;
   snapshot_request_id_ = lineage.snapshots().rbegin()->request_id();
   snapshot_sequence_ = log_.append({.kind = EntryKind::kSnapshot});
+  snapshot_hold_id_ = hold_.get_id();
   is_reported_ = false;
+  for (const proto::VolumeSnapshot& snapshot : lineage.snapshots()) {
+    if (snapshot.group().hold_id() == snapshot_hold_id_) hold_.end_hold();
+  }
 }
 
 bool LineageExecutor::is_rollback_requested() const {
@@ -135,6 +140,24 @@ std::optional<uint32_t> LineageExecutor::find_rollback_result() const {
   }
 }
 
+uint64_t LineageExecutor::find_overdue_group() {
+  const proto::Lineage& lineage = view_.get_lineage();
+  // A group's snapshot is unreplicated until after its commit.
+  if (!has_unreplicated_change(lineage)) {
+    commit_deadlines_.clear();
+    return 0;
+  }
+  const MonotonicTime now = host_.get_runtime().get_time();
+  uint64_t overdue_id = 0;
+  for (const proto::VolumeSnapshot& snapshot : lineage.snapshots()) {
+    if (!is_uncommitted(snapshot)) continue;
+    const auto [deadline, is_new] =
+        commit_deadlines_.emplace(get_group_id(snapshot), now + kGroupCommitTimeout);
+    if (now >= deadline->second) overdue_id = deadline->first;
+  }
+  return overdue_id;
+}
+
 void LineageExecutor::send_report() {
   const proto::Lineage& lineage = view_.get_lineage();
   const CopyState& copy = log_.get_copy();
@@ -150,8 +173,9 @@ void LineageExecutor::send_report() {
       !lineage.snapshots().empty() && max_bytes - min_bytes > copy.stored_bytes / 100;
   const bool awaits_space = measured_rollback_id_ != 0 && lineage.rollback().needs_space() &&
                             lineage.rollback().request_id() == measured_rollback_id_;
+  const uint64_t overdue_group_id = find_overdue_group();
   if (!has_undecided_snapshot && !rollback_result && !awaits_space && !has_expired_reservation &&
-      !has_outdated_charge) {
+      !has_outdated_charge && overdue_group_id == 0) {
     return;
   }
 
@@ -161,9 +185,13 @@ void LineageExecutor::send_report() {
   report.set_epoch(to_integer(log_.get_epoch()));
   report.set_stored_bytes(copy.stored_bytes);
   report.set_held_bytes(copy.snapshot_bytes);
+  report.set_overdue_group_id(overdue_group_id);
   if (has_undecided_snapshot) {
     report.set_snapshot_sequence(*undecided);
-    if (*undecided == snapshot_sequence_) report.set_snapshot_request_id(snapshot_request_id_);
+    if (*undecided == snapshot_sequence_) {
+      report.set_snapshot_request_id(snapshot_request_id_);
+      report.set_snapshot_hold_id(snapshot_hold_id_);
+    }
   }
   if (rollback_result) {
     report.set_rollback_request_id(lineage.rollback().request_id());

@@ -9,11 +9,13 @@
 // obliges each later primary to finish the rollback. The outcome is in the log too, until a view no
 // longer has the request.
 
+#include <map>
 #include <optional>
 
 #include "replication/lineage/reservation.h"
 #include "replication/lineage/rollback.h"
 #include "replication/lineage/snapshot_import.h"
+#include "replication/role/write_hold.h"
 
 namespace buddy {
 
@@ -21,13 +23,15 @@ class LineageExecutor {
  public:
   // The arguments outlive this object.
   LineageExecutor(ReplicaHost& host, const VolumeView& view, PrimaryLog& log,
-                  AttachmentLog& attachments, Reservation& reservation, VolumeReader& reader)
+                  AttachmentLog& attachments, Reservation& reservation, VolumeReader& reader,
+                  WriteHold& hold)
       : host_(host),
         view_(view),
         log_(log),
         attachments_(attachments),
         reservation_(reservation),
-        reader_(reader) {}
+        reader_(reader),
+        hold_(hold) {}
 
   // Call it when the log has progressed.
   void advance() {
@@ -51,6 +55,8 @@ class LineageExecutor {
   void end_rollback(Sequence snapshot, RollbackOutcome outcome);
   // The committed result of the view's rollback: 0 or an ErrorCode. Empty while there is none.
   std::optional<uint32_t> find_rollback_result() const;
+  // See LineageReport.overdue_group_id.
+  uint64_t find_overdue_group();
   void send_report();
 
   ReplicaHost& host_;
@@ -59,9 +65,13 @@ class LineageExecutor {
   AttachmentLog& attachments_;
   Reservation& reservation_;
   VolumeReader& reader_;
+  WriteHold& hold_;
   // The last snapshot entry of this primary, and the newest request that it serves.
   Sequence snapshot_sequence_ = 0;
   uint64_t snapshot_request_id_ = 0;
+  uint64_t snapshot_hold_id_ = 0;
+  // Of the uncommitted snapshots, by group. Each epoch counts the timeout from its own start.
+  std::map<uint64_t, MonotonicTime> commit_deadlines_;
   // It is kept when it has finished, which happens inside its own callback.
   std::optional<Rollback> rollback_;
   std::unique_ptr<SnapshotImport> import_;

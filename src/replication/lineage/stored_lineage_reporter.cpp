@@ -18,7 +18,7 @@ StoredLineageReporter::StoredLineageReporter(ReplicaHost& host, VolumeId volume,
                                              const proto::Lineage& lineage)
     : host_(host), position_(host.get_store().get_position()) {
   report_.set_volume(to_integer(volume));
-  report_.set_decided_sequence(lineage.decided_sequence());
+  report_.set_decided_sequence(get_settled_sequence(lineage));
   report_.set_has_copied_parent(lineage.has_copied_parent());
   host.notify_when_durable(volume);
 }

@@ -19,7 +19,7 @@ constexpr size_t kMaxQueuedRequests = 2 * kMaxRequestsInFlight;
 constexpr Duration kSnapshotSpaceTimeout = 1s;
 
 bool is_control_operation(Operation operation) {
-  return operation >= Operation::kChangeAttachments && operation <= Operation::kReserve;
+  return operation >= Operation::kChangeAttachments && operation <= Operation::kHoldWrites;
 }
 
 bool is_well_formed(const PendingRequest& request) {
@@ -70,7 +70,8 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
                 /*was_opened=*/log_.get_copy().get_last_sequence() != 0),
       reader_(host, volume, view),
       merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }),
-      lineage_(host, view, log_, attachments_, reservation_, reader_) {}
+      hold_(host.get_runtime(), [this] { advance_queues(); }),
+      lineage_(host, view, log_, attachments_, reservation_, reader_, hold_) {}
 
 void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
@@ -187,7 +188,10 @@ Answer Primary::decide_control_request(const PendingRequest& request) {
   switch (request.header.operation) {
     case Operation::kChangeAttachments:
       return gate_.change_attachments(request);
+    case Operation::kHoldWrites:
+      return hold_writes(request);
     case Operation::kReserve:
+      hold_.end_hold();  // It would not stop the writes of a rollback.
       return gate_.reserve_volume(request, view_.get_lineage().decided_reservation() + 1);
     case Operation::kRequestReconnect:
       return {notifier_.request_reconnect(request, attachments_.get_table())};
@@ -200,6 +204,13 @@ Answer Primary::decide_control_request(const PendingRequest& request) {
       notifier_.record_reader(request.client, (request.header.flags & kReaderFlag) != 0);
       return {};
   }
+}
+
+Answer Primary::hold_writes(const PendingRequest& request) {
+  if (reservation_.is_in_force()) return {ReplyStatus::kRollingBack};
+  hold_.begin_hold((append_queue_.empty() ? request : append_queue_.front()).arrival_time);
+  const uint64_t id = hold_.get_id();
+  return {ReplyStatus::kOk, Buffer::copy_from(std::as_bytes(std::span(&id, 1)))};
 }
 
 // An answer rests on the newest table. A final one therefore waits for that table's commit. If the
@@ -274,6 +285,7 @@ void Primary::append_zeroings() {
 }
 
 bool Primary::try_append(PendingRequest& request) {
+  if (hold_.get_id() != 0 && !is_bug_seeded("hold_admits_writes")) return false;
   const ClientRequest& header = request.header;
   std::optional<ReplyStatus> status = gate_.check_request(request);
   if (status == ReplyStatus::kOk) status = merge_cache_.get_status(header);

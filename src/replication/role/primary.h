@@ -80,6 +80,7 @@ class Primary {
   ReplyStatus validate_request(const PendingRequest& request);
   ReplyStatus check_snapshot(Sequence snapshot) const;
   Answer decide_control_request(const PendingRequest& request);
+  Answer hold_writes(const PendingRequest& request);
   void handle_control_request(PendingRequest request);
   void report_contested_volume(VolumeId volume);
   void admit_query(PendingRequest request);
@@ -117,6 +118,7 @@ class Primary {
   ReconnectNotifier notifier_;
   VolumeReader reader_;
   MergeCache merge_cache_;
+  WriteHold hold_;
   LineageExecutor lineage_;
 
   std::deque<PendingRequest> append_queue_;

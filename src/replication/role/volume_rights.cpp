@@ -45,8 +45,10 @@ bool is_within_own_attachments(const Principal& peer, const proto::AttachmentTab
 bool may_send_request(const Principal& peer, const proto::AttachmentTable& table,
                       const ClientRequest& request) {
   if (has_right(peer, Right::kUseAnyVolume)) return true;
-  if (request.operation == Operation::kReserve || request.operation == Operation::kRequestReconnect)
+  if (request.operation == Operation::kReserve || request.operation == Operation::kHoldWrites ||
+      request.operation == Operation::kRequestReconnect) {
     return has_right(peer, Right::kManageVolumes);
+  }
   if (request.snapshots.selected != 0 ||
       !(is_query(request.operation) || is_modification(request.operation))) {
     return has_own_attachment(peer, table);

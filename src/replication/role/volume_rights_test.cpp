@@ -49,6 +49,7 @@ TEST_F(VolumeRightsTest, GatewayUsesOnlyItsOwnAttachments) {
         "attach <name: 'x' gateway: 'a'>", "detach_gateway <gateway: 'b'>", "allow_handover <>"})
     EXPECT_FALSE(may_change(own_, change)) << change;
   EXPECT_FALSE(may_send_request(own_, table_, {.operation = Operation::kReserve}));
+  EXPECT_FALSE(may_send_request(own_, table_, {.operation = Operation::kHoldWrites}));
 }
 
 TEST_F(VolumeRightsTest, GatewayWithoutAnAttachmentSeesNothing) {

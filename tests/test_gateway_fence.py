@@ -1,0 +1,53 @@
+"""`buddy volume fence`, and its operation in the API."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from api_client import Api
+from nbd_tools import start_qemu, try_write
+
+
+@pytest.mark.shared_cluster
+def test_paused_host_cannot_write_after_its_fence(cluster, gateway):
+    for name in ("token", "other"):
+        cluster.create_volume(name)
+    token_client = nbd.NBD()
+    token_client.connect_uri(gateway.get_uri(gateway.attach_volume(volume_name="token")))
+    token_client.pwrite(b"\x11" * 4096, 0)
+    other_uri = cluster.get_uri(cluster.attach_volume("other"))
+    with start_qemu(gateway) as bare_client:
+        assert bare_client.write(0x11)
+        with gateway.pause():
+            assert cluster.run_json("volume", "fence", "--gateway", gateway.name) == {
+                "fenced_volumes": ["disk", "token"], "remaining_volumes": [],
+                "incomplete_cells": []}
+        assert not bare_client.write(0x22)
+    with pytest.raises(nbd.Error):
+        token_client.pwrite(b"\x22" * 4096, 0)
+    assert [cluster.read_byte(name) for name in ("disk", "token")] == [0x11, 0x11]
+    assert try_write(other_uri, 0x33)
+    assert Api(cluster).call("POST", f"/gateways/{gateway.name}/fence")["fenced_volumes"] == []
+    assert try_write(gateway.get_uri("disk"), 0x44), "a new process counts as a new client"
+    assert "--gateway" in cluster.run_failing("volume", "fence")
+
+
+def test_fence_names_a_volume_without_a_primary(cluster, gateway):
+    gateway.attach_volume()
+    gateway.kill()
+    volume = cluster.get_volume("disk")
+    members = (volume["primary"], volume["buddy"])
+    cluster.pause(*members)
+    with ThreadPoolExecutor() as executor:
+        request = executor.submit(Api(cluster).send, "POST", f"/gateways/{gateway.name}/fence")
+        result = cluster.run("volume", "fence", "--gateway", gateway.name, check=False)
+    response = request.result()
+    assert response.code == "unavailable" and "disk" in response.body["error"]["message"]
+    assert [(entry["name"], entry["is_known_attached"])
+            for entry in response.body["fence"]["remaining_volumes"]] == [("disk", True)]
+    assert result.returncode == 1 and "disk" in result.stdout and "not fenced" in result.stderr
+
+    cluster.resume(*members)
+    assert "disk" in cluster.run("volume", "fence", "--gateway", gateway.name).stdout
+    assert cluster.get_roles("disk") == []
