@@ -11,6 +11,7 @@ void PerformanceMeter::DeviceWindow::add_sample(const OperationTimes& previous,
   const uint64_t count = current.count - previous.count;
   counts.add_sample(count);
   test_counts.add_sample(current.test_count - previous.test_count);
+  byte_counts.add_sample(current.size_bytes - previous.size_bytes);
   if (count == 0) return;
   service_times.add_sample((current.service_time - previous.service_time) /
                            static_cast<int64_t>(count));
@@ -25,6 +26,8 @@ void PerformanceMeter::DeviceWindow::describe(double seconds,
   performance.set_operations_per_second(compute_rate(counts.get_sum()));
   performance.set_ordinary_operations_per_second(
       compute_rate(subtract_saturating(counts.get_sum(), test_counts.get_sum())));
+  performance.set_ordinary_bytes_per_second(compute_rate(
+      subtract_saturating(byte_counts.get_sum(), test_counts.get_sum() * kBlockBytes)));
 }
 
 void PerformanceMeter::add_samples(const Totals& totals, const std::vector<LinkSample>& links) {

@@ -38,6 +38,7 @@ class PerformanceMeter {
     SampleWindow<Duration> service_times;
     SampleWindow<uint64_t> counts;
     SampleWindow<uint64_t> test_counts;
+    SampleWindow<uint64_t> byte_counts;
   };
 
   struct LinkWindow {

@@ -10,8 +10,6 @@ namespace buddy::storage {
 namespace {
 
 constexpr uint64_t kBytesPerDepth = 64 * kKiB;
-// For the service time, an operation counts once for each part of this size.
-constexpr uint64_t kBytesPerQueueDepth = 32 * kKiB;
 constexpr int kUnreadableBlockByte = 0xdb;
 constexpr uint64_t kRecordsPerYield = 2048;
 constexpr int kBlockReadAttempts = 3;
@@ -31,6 +29,11 @@ size_t find_run_end(std::span<const Location> locations, size_t first, size_t ma
     if (locations[index] == locations[first] + index - first) end = index + 1;
   }
   return end;
+}
+
+// For the service time, a long operation counts as several.
+uint64_t compute_queue_depth(uint64_t size_bytes) {
+  return 1 + size_bytes / (32 * kKiB);
 }
 
 bool is_aligned(const Buffer& buffer) {
@@ -66,13 +69,14 @@ File::Callback Device::track_operation(Completion& completion, uint64_t size_byt
                                        OperationTimes* times) {
   completion.start_time = start_times_.insert(start_times_.end(), runtime_.get_time());
   completion.times = times;
-  completion.depth = 1 + size_bytes / kBytesPerQueueDepth;
-  completion.queue_depth = queue_depth_ += completion.depth;
+  completion.size_bytes = size_bytes;
+  completion.queue_depth = queue_depth_ += compute_queue_depth(size_bytes);
   return [this, &completion](const Result<>& result) {
-    queue_depth_ -= completion.depth;
+    queue_depth_ -= compute_queue_depth(completion.size_bytes);
     if (completion.times != nullptr) {
       const Duration latency = runtime_.get_time() - *completion.start_time;
       ++completion.times->count;
+      completion.times->size_bytes += completion.size_bytes;
       completion.times->latency += latency;
       completion.times->service_time += latency / static_cast<int64_t>(completion.queue_depth);
     }

@@ -88,9 +88,8 @@ class Device {
     Result<> result;
     std::list<MonotonicTime>::iterator start_time;
     OperationTimes* times = nullptr;
-    // Its own part of the queue, and the whole queue at its start.
-    uint64_t depth = 0;
-    uint64_t queue_depth = 0;
+    uint64_t size_bytes = 0;
+    uint64_t queue_depth = 0;  // At its start, including itself.
     std::coroutine_handle<> task;
   };
 

@@ -7,6 +7,7 @@
 #include "common/quantities.h"
 #include "common/seeded_bug.h"
 #include "control/admin/verdict.h"
+#include "rpc/load_unit.h"
 
 namespace buddy {
 namespace {
@@ -38,16 +39,28 @@ std::string describe_deviation(const proto::Deviation& deviation) {
 // The busiest event loop has the most samples, and sees most of the device's queue.
 void add_device(const proto::DevicePerformance& device, double& max_rate,
                 DeviceMeasurement& measurement) {
-  measurement.operations_per_second += device.ordinary_operations_per_second();
+  measurement.throughput.operations_per_second += device.ordinary_operations_per_second();
+  measurement.throughput.bytes_per_second += device.ordinary_bytes_per_second();
   if (device.operations_per_second() <= max_rate) return;
   max_rate = device.operations_per_second();
   measurement.service_seconds = device.service_seconds();
 }
 
+void apply_proven_throughput(bool is_busy, DeviceMeasurement& device, Throughput& proven) {
+  const auto compute_load = [](const Throughput& throughput) {
+    return throughput.bytes_per_second +
+           throughput.operations_per_second * static_cast<double>(compute_request_cost(0));
+  };
+  if (!is_busy && compute_load(device.throughput) > compute_load(proven))
+    proven = device.throughput;
+  device.proven_throughput = proven;
+}
+
 uint32_t choose_test_rate(std::span<const ServerMeasurement> servers) {
   std::vector<double> rates;
   for (const ServerMeasurement& server : servers) {
-    if (server.is_known && !server.is_suspect) rates.push_back(server.writes.operations_per_second);
+    if (server.is_known && !server.is_suspect)
+      rates.push_back(server.writes.throughput.operations_per_second);
   }
   if (rates.empty()) return kMinTestWritesPerSecond;
   const auto median = rates.begin() + std::ssize(rates) / 2;
@@ -108,7 +121,8 @@ const proto::Performance* OutlierService::find_performance(const Disk& disk) con
 ServerMeasurement OutlierService::measure_server(const ServerRecord& server) const {
   ServerMeasurement measurement{.is_known = !server.disks.empty(),
                                 .is_suspect = tracker_.get_server(server.index).is_suspect(),
-                                .zone_index = server.zone_index};
+                                .zone_index = server.zone_index,
+                                .host_index = server.host_index};
   double max_write_rate = 0;
   double max_read_rate = 0;
   for (const DiskId id : server.disks) {
@@ -144,7 +158,8 @@ OutlierTracker::Observation OutlierService::observe_server(const ServerRecord& s
   };
   return {.is_in_service =
               server.mode == proto::MODE_ACTIVE && std::ranges::any_of(server.disks, is_reachable),
-          .has_carried_test_load = std::ranges::all_of(server.disks, has_carried_test_load)};
+          .has_carried_test_load = std::ranges::all_of(server.disks, has_carried_test_load),
+          .host_index = server.host_index};
 }
 
 void OutlierService::update() {
@@ -152,10 +167,14 @@ void OutlierService::update() {
   // The leader has no time to spare, and the reports are about to be outdated.
   if (context_.work.is_mass_failover()) return;
   const ClusterState& state = context_.state;
+  proven_throughputs_.resize(state.servers.size());
   std::vector<ServerMeasurement> measurements(state.servers.size());
   std::vector<OutlierTracker::Observation> observations(state.servers.size());
   for (const auto& [name, server] : state.servers) {
-    measurements[server.index] = measure_server(server);
+    ServerMeasurement& measurement = measurements[server.index] = measure_server(server);
+    ProvenThroughput& proven = proven_throughputs_[server.index];
+    apply_proven_throughput(is_device_busy(measurement), measurement.reads, proven.reads);
+    apply_proven_throughput(is_device_busy(measurement), measurement.writes, proven.writes);
     observations[server.index] = observe_server(server);
   }
   const std::vector<ServerComparison> comparisons = compare_with_peers(measurements);

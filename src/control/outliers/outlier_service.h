@@ -35,6 +35,12 @@ class OutlierService {
     uint32_t test_writes_per_second = 0;
   };
 
+  // See DeviceMeasurement.
+  struct ProvenThroughput {
+    Throughput reads;
+    Throughput writes;
+  };
+
   DiskEntry& get_entry(const Disk& disk);
   // Null if the disk has no current report.
   const proto::Performance* find_performance(const Disk& disk) const;
@@ -48,7 +54,8 @@ class OutlierService {
   RecoveryPlanner& planner_;
   std::function<void(const Disk&)> on_settings_changed_;
   OutlierTracker tracker_;
-  std::vector<DiskEntry> disks_;  // By Disk::index.
+  std::vector<DiskEntry> disks_;                      // By Disk::index.
+  std::vector<ProvenThroughput> proven_throughputs_;  // By ServerRecord::index.
   // What the median server writes, within limits.
   uint32_t test_writes_per_second_;
   std::unique_ptr<Timer> timer_;

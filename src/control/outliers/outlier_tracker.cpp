@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/outliers/outlier_group.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -25,7 +26,7 @@ constexpr Duration kMaxFirstTestDelay = 2h;
 
 void record_deviation(size_t indicator, const Comparison& comparison, Server& server) {
   server.deviation.set_indicator(static_cast<proto::Indicator>(indicator));
-  server.deviation.set_value(static_cast<float>(comparison.value));
+  server.deviation.set_value(static_cast<float>(comparison.value.value_or(0)));
   server.deviation.set_peer_value(static_cast<float>(comparison.peer_value));
 }
 
@@ -59,8 +60,12 @@ void start_suspicion(MonotonicTime now, Server& server) {
 }
 
 bool is_test_passing(const Observation& observation, const Server& server) {
-  return observation.has_carried_test_load &&
-         observation.comparison[server.deviation.indicator()].rating == Rating::kNormal &&
+  const proto::Indicator indicator = server.deviation.indicator();
+  Comparison comparison = observation.comparison[indicator];
+  // A small cluster has too few peers without its suspect, so their former value stands in.
+  if (comparison.rating == Rating::kUnknown && comparison.value)
+    comparison = rate_value(indicator, *comparison.value, server.deviation.peer_value());
+  return observation.has_carried_test_load && comparison.rating == Rating::kNormal &&
          std::ranges::count(observation.comparison, Rating::kOutlier, &Comparison::rating) == 0;
 }
 
@@ -84,8 +89,11 @@ void update_suspect(const Observation& observation, MonotonicTime now, Server& s
 void OutlierTracker::update(std::span<const Observation> observations, const Conditions& conditions,
                             MonotonicTime now) {
   servers_.resize(observations.size());
-  size_t server_count = 0;
-  size_t suspect_count = 0;
+  std::vector<uint32_t> host_indexes;
+  for (const Observation& observation : observations) {
+    if (observation.is_in_service) host_indexes.push_back(observation.host_index);
+  }
+  OutlierGroup suspects(host_indexes);
   std::vector<size_t> confirmed_indexes;
   for (size_t index = 0; index < servers_.size(); ++index) {
     const Observation& observation = observations[index];
@@ -97,15 +105,14 @@ void OutlierTracker::update(std::span<const Observation> observations, const Con
     } else if (update_scores(observation, conditions.is_disrupted, server)) {
       confirmed_indexes.push_back(index);
     }
-    if (!observation.is_in_service) continue;
-    ++server_count;
-    if (server.is_suspect()) ++suspect_count;
+    if (observation.is_in_service && server.is_suspect())
+      suspects.add_server(observation.host_index);
   }
   for (const size_t index : confirmed_indexes) {
-    if (!conditions.is_ejection_enabled || suspect_count >= compute_max_outlier_count(server_count))
-      return;
+    const uint32_t host_index = observations[index].host_index;
+    if (!conditions.is_ejection_enabled || !suspects.can_add(host_index)) continue;
     start_suspicion(now, servers_[index]);
-    ++suspect_count;
+    suspects.add_server(host_index);
   }
 }
 

@@ -3,7 +3,7 @@
 // Decides from a series of comparisons which servers lose their volumes, and when those return. It
 // does no I/O.
 //
-// - No server becomes a suspect during an outage or a heal, or beyond compute_max_outlier_count.
+// - No server becomes a suspect during an outage or a heal, or beyond the limit of OutlierGroup.
 // - A suspect becomes normal only by passing a test.
 
 #include "common/units.h"
@@ -30,6 +30,7 @@ class OutlierTracker {
     // It is reachable and active, so as a suspect it counts towards the limit.
     bool is_in_service = false;
     bool has_carried_test_load = false;
+    uint32_t host_index = 0;
   };
 
   struct Conditions {

@@ -10,8 +10,9 @@ using enum OutlierState;
 class OutlierTrackerTest : public testing::Test {
  protected:
   OutlierTrackerTest() {
-    for (size_t index = 0; index < 9; ++index) {
-      observations.push_back({.is_in_service = true, .has_carried_test_load = true});
+    for (uint32_t index = 0; index < 9; ++index) {
+      observations.push_back(
+          {.is_in_service = true, .has_carried_test_load = true, .host_index = index});
       set_rating(index, Rating::kNormal);
     }
   }
@@ -64,6 +65,13 @@ TEST_F(OutlierTrackerTest, SuspectReturnsOnlyAfterAWholeTestUnderLoad) {
   observations[0].has_carried_test_load = true;
   EXPECT_LE(wait_for_state(kTesting), 30s);
   EXPECT_EQ(wait_for_state(kNormal), 22s);
+}
+
+TEST_F(OutlierTrackerTest, SuspectWithoutPeersIsComparedWithTheirFormerValue) {
+  set_rating(0, Rating::kOutlier);
+  ASSERT_EQ(wait_for_state(kSuspect), 30s);
+  observations[0].comparison[proto::INDICATOR_DISK_WRITE] = {.value = 0.002};
+  EXPECT_EQ(wait_for_state(kNormal), 52s);
 }
 
 TEST_F(OutlierTrackerTest, FaultThatNoTestShowsSoonOutlastsTheWait) {

@@ -4,14 +4,17 @@
 #include <map>
 
 #include "common/units.h"
+#include "control/outliers/outlier_group.h"
 
 namespace buddy {
 namespace {
 
 // An outlier's value is at least this multiple of its peers'.
 constexpr double kOutlierFactor = 6;
-constexpr size_t kMinPeerCount = 3;
-constexpr size_t kMaxOutlierPercent = 2;
+constexpr size_t kMinPeerCount = 4;  // Including the outlier.
+constexpr double kMaxDeviceUtilization = 0.5;
+// A rate limit lets a short burst exceed it.
+constexpr double kThroughputMargin = 1.15;
 // Completions wait for a busier event loop, so its latencies are not the disk's.
 constexpr double kMaxEventLoopUtilization = 0.5;
 // Both directions of one link.
@@ -47,6 +50,7 @@ struct Reading {
   // It may be an outlier. Otherwise the reading is only a peer's, or shows that a server is normal.
   bool is_conclusive = true;
   bool may_load_explain_value = true;
+  uint32_t host_index = 0;
 };
 
 using Readings = std::vector<std::optional<Reading>>;  // By server.
@@ -62,7 +66,7 @@ struct LossSum {
     segment_count += weight;
     lost_count += weight * compute_loss_ratio(link);
   }
-  double get_ratio() const { return std::max(lost_count, 0.0) / std::max(segment_count, 1.0); }
+  double get_ratio() const { return lost_count / std::max(segment_count, 1.0); }
 
   double segment_count = 0;
   double lost_count = 0;
@@ -117,55 +121,137 @@ Readings read_round_trips(std::span<const ServerMeasurement> servers,
   return readings;
 }
 
-Readings read_losses(std::span<const ServerMeasurement> servers, std::vector<LinkList>& links,
-                     std::span<const ServerComparison> comparisons) {
-  std::vector<LossSum> sums(servers.size());
-  LossSum total;
+// Over the links between the servers that are certainly no outliers. A single server has too few
+// samples to show a low rate of loss that all share.
+double compute_common_loss(std::span<const ServerMeasurement> servers, const Readings& readings,
+                           OutlierGroup group) {
+  std::vector<std::pair<double, size_t>> ranking;
+  std::vector<bool> is_ordinary(servers.size());
   for (size_t index = 0; index < servers.size(); ++index) {
-    if (servers[index].is_suspect) continue;
-    for (const LinkMeasurement* link : links[index]) sums[index].add_link(link);
-    // Each link has two ends.
-    total.segment_count += sums[index].segment_count / 2;
-    total.lost_count += sums[index].lost_count / 2;
+    is_ordinary[index] = servers[index].is_known && !servers[index].is_suspect;
+    if (const std::optional<Reading>& reading = readings[index]; reading && is_ordinary[index])
+      ranking.emplace_back(reading->value, index);
   }
+  std::ranges::sort(ranking, std::greater());
+  for (const auto& [value, index] : ranking) {
+    if (!group.can_add(servers[index].host_index)) break;
+    group.add_server(servers[index].host_index);
+    is_ordinary[index] = false;
+  }
+  LossSum sum;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    for (const LinkMeasurement& link : servers[index].links) {
+      if (is_ordinary[index] && is_ordinary[link.peer_index]) sum.add_link(&link);
+    }
+  }
+  return sum.get_ratio();
+}
+
+Readings read_losses(std::span<const ServerMeasurement> servers, std::vector<LinkList>& links,
+                     std::span<const ServerComparison> comparisons,
+                     const OutlierGroup& empty_group) {
   Readings readings(servers.size());
   for (size_t index = 0; index < servers.size(); ++index) {
     const auto kept = drop_worst_links(links[index], compute_loss_ratio);
     if (kept.empty()) continue;
     LossSum sum;
     for (const LinkMeasurement* link : kept) sum.add_link(link);
-    const LossSum others{total.segment_count - sums[index].segment_count,
-                         total.lost_count - sums[index].lost_count};
     // A server's own load drops packets only behind a queue.
     const bool has_no_queue =
         comparisons[index][proto::INDICATOR_ROUND_TRIP].rating == Rating::kNormal;
     readings[index] = {.value = sum.get_ratio(),
                        .load = servers[index].load,
-                       .min_peer_value = others.get_ratio(),
                        .is_conclusive = sum.lost_count >= kMinLostSegmentCount,
                        .may_load_explain_value = !has_no_queue};
+  }
+  const double common_loss = compute_common_loss(servers, readings, empty_group);
+  for (std::optional<Reading>& reading : readings) {
+    if (reading) reading->min_peer_value = common_loss;
   }
   return readings;
 }
 
+double compute_utilization(const DeviceMeasurement& device) {
+  return device.service_seconds * device.throughput.operations_per_second;
+}
+
+// A healthy device at the limit of its throughput looks like a faulty one, unless a peer or the
+// device itself has carried more of what keeps it busy.
+bool may_device_be_saturated(const ServerMeasurement& server,
+                             std::span<const ServerMeasurement* const> unloaded_peers) {
+  if (!is_device_busy(server)) return false;
+  const auto field = compute_utilization(server.reads) > compute_utilization(server.writes)
+                         ? &ServerMeasurement::reads
+                         : &ServerMeasurement::writes;
+  const auto is_higher = [&own = (server.*field).throughput](const Throughput& other) {
+    return other.operations_per_second >= kThroughputMargin * own.operations_per_second &&
+           other.bytes_per_second >= kThroughputMargin * own.bytes_per_second;
+  };
+  return !is_higher((server.*field).proven_throughput) &&
+         std::ranges::none_of(unloaded_peers, [&](const ServerMeasurement* peer) {
+           return is_higher((peer->*field).throughput);
+         });
+}
+
 Readings read_devices(std::span<const ServerMeasurement> servers,
                       DeviceMeasurement ServerMeasurement::*field) {
+  std::vector<const ServerMeasurement*> unloaded_peers;
+  for (const ServerMeasurement& server : servers) {
+    if (server.is_known && !is_device_busy(server)) unloaded_peers.push_back(&server);
+  }
   Readings readings;
   for (const ServerMeasurement& server : servers) {
     std::optional<Reading>& reading = readings.emplace_back();
     const DeviceMeasurement& device = server.*field;
     if (!server.is_known || device.service_seconds <= 0) continue;
     reading = {.value = device.service_seconds,
-               .load = device.operations_per_second,
-               .is_conclusive = server.event_loop_utilization <= kMaxEventLoopUtilization};
+               .load = device.throughput.operations_per_second,
+               .is_conclusive = server.event_loop_utilization <= kMaxEventLoopUtilization &&
+                                !may_device_be_saturated(server, unloaded_peers)};
   }
   return readings;
 }
 
-Comparison rate_value(const Rule& rule, double value, double peer_value) {
+// Of the slowest peer that is certainly no outlier. `peers` has the highest value first.
+std::optional<double> find_ordinary_value(std::span<const Reading* const> peers,
+                                          OutlierGroup group) {
+  if (peers.size() < kMinPeerCount) return std::nullopt;
+  for (const Reading* peer : peers) {
+    if (!group.can_add(peer->host_index)) return peer->value;
+    group.add_server(peer->host_index);
+  }
+  return std::nullopt;
+}
+
+// `peers` has the highest value first, and may include `reading`.
+Comparison compare_reading(proto::Indicator indicator, const Reading& reading,
+                           std::span<const Reading* const> peers,
+                           std::optional<double> ordinary_value) {
+  const Comparison unknown{.value = reading.value};
+  if (!ordinary_value) return unknown;
+  const Rule& rule = kRules[indicator];
+  const double peer_value = std::max(*ordinary_value, reading.min_peer_value);
+  const Comparison comparison = rate_value(indicator, reading.value, peer_value);
+  if (comparison.rating == Rating::kNormal) return comparison;
+  if (!reading.is_conclusive) return unknown;
+  if (reading.load <= rule.idle_load || !reading.may_load_explain_value) return comparison;
+
+  std::vector<double> like_values;
+  for (const Reading* peer : peers) {
+    if (peer->host_index != reading.host_index && peer->load >= reading.load * rule.min_load_ratio)
+      like_values.push_back(peer->value);
+  }
+  if (like_values.size() < rule.min_like_peer_count) return unknown;
+  return rate_value(indicator, reading.value,
+                    std::max(peer_value, like_values[(like_values.size() - 1) / 2]));
+}
+
+}  // namespace
+
+Comparison rate_value(proto::Indicator indicator, double value, double peer_value) {
   const auto exceeds = [&](double share) {
-    return value >
-           std::max(share * kOutlierFactor * peer_value, peer_value + share * rule.min_excess);
+    return value > std::max(share * kOutlierFactor * peer_value,
+                            peer_value + share * kRules[indicator].min_excess);
   };
   const Rating rating = exceeds(1)     ? Rating::kOutlier
                         : exceeds(0.5) ? Rating::kBorderline
@@ -173,57 +259,38 @@ Comparison rate_value(const Rule& rule, double value, double peer_value) {
   return {rating, value, peer_value};
 }
 
-// `peers` has the highest value first, and may include `reading`.
-Comparison compare_reading(const Rule& rule, const Reading& reading, bool is_peer,
-                           std::span<const Reading* const> peers, size_t max_outlier_count) {
-  if (peers.size() < std::max(kMinPeerCount + (is_peer ? 1 : 0), max_outlier_count + 1)) return {};
-  // The slowest peer that is certainly no outlier itself.
-  const double peer_value = std::max(peers[max_outlier_count]->value, reading.min_peer_value);
-  const Comparison comparison = rate_value(rule, reading.value, peer_value);
-  if (comparison.rating == Rating::kNormal) return comparison;
-  if (!reading.is_conclusive) return {};
-  if (reading.load <= rule.idle_load || !reading.may_load_explain_value) return comparison;
-
-  std::vector<double> like_values;
-  for (const Reading* peer : peers) {
-    if (peer != &reading && peer->load >= reading.load * rule.min_load_ratio)
-      like_values.push_back(peer->value);
-  }
-  if (like_values.size() < rule.min_like_peer_count) return {};
-  return rate_value(rule, reading.value,
-                    std::max(peer_value, like_values[(like_values.size() - 1) / 2]));
-}
-
-}  // namespace
-
-size_t compute_max_outlier_count(size_t server_count) {
-  // One disk and one link may be faulty at once, but a small cluster can spare only one server.
-  constexpr size_t kMaxSmallClusterSize = 15;
-  if (server_count <= kMaxSmallClusterSize) return 1;
-  return std::max<size_t>(2, server_count * kMaxOutlierPercent / 100);
+bool is_device_busy(const ServerMeasurement& server) {
+  return compute_utilization(server.reads) + compute_utilization(server.writes) >
+         kMaxDeviceUtilization;
 }
 
 std::vector<ServerComparison> compare_with_peers(std::span<const ServerMeasurement> servers) {
   std::vector<ServerComparison> comparisons(servers.size());
-  const size_t max_outlier_count = compute_max_outlier_count(
-      static_cast<size_t>(std::ranges::count(servers, true, &ServerMeasurement::is_known)));
-  const auto compare_readings = [&](proto::Indicator indicator, const Readings& readings) {
+  std::vector<uint32_t> host_indexes;
+  for (const ServerMeasurement& server : servers) {
+    if (server.is_known) host_indexes.push_back(server.host_index);
+  }
+  const OutlierGroup empty_group(host_indexes);
+  const auto compare_readings = [&](proto::Indicator indicator, Readings readings) {
     std::vector<const Reading*> peers;
     for (size_t index = 0; index < servers.size(); ++index) {
-      const std::optional<Reading>& reading = readings[index];
-      if (reading && !servers[index].is_suspect) peers.push_back(&*reading);
+      std::optional<Reading>& reading = readings[index];
+      if (!reading) continue;
+      reading->host_index = servers[index].host_index;
+      if (!servers[index].is_suspect) peers.push_back(&*reading);
     }
     std::ranges::stable_sort(peers, std::greater(), &Reading::value);
+    const std::optional<double> ordinary_value = find_ordinary_value(peers, empty_group);
     for (size_t index = 0; index < servers.size(); ++index) {
-      const std::optional<Reading>& reading = readings[index];
-      if (!reading) continue;
-      comparisons[index][indicator] = compare_reading(
-          kRules[indicator], *reading, !servers[index].is_suspect, peers, max_outlier_count);
+      if (const std::optional<Reading>& reading = readings[index]) {
+        comparisons[index][indicator] = compare_reading(indicator, *reading, peers, ordinary_value);
+      }
     }
   };
   std::vector<LinkList> links = group_links(servers);
   compare_readings(proto::INDICATOR_ROUND_TRIP, read_round_trips(servers, links));
-  compare_readings(proto::INDICATOR_PACKET_LOSS, read_losses(servers, links, comparisons));
+  compare_readings(proto::INDICATOR_PACKET_LOSS,
+                   read_losses(servers, links, comparisons, empty_group));
   compare_readings(proto::INDICATOR_DISK_WRITE, read_devices(servers, &ServerMeasurement::writes));
   compare_readings(proto::INDICATOR_DISK_READ, read_devices(servers, &ServerMeasurement::reads));
   return comparisons;

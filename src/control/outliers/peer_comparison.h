@@ -23,9 +23,17 @@ struct LinkMeasurement {
   double lost_segment_count = 0;
 };
 
+// Without a test load.
+struct Throughput {
+  double operations_per_second = 0;
+  double bytes_per_second = 0;
+};
+
 struct DeviceMeasurement {
   double service_seconds = 0;
-  double operations_per_second = 0;  // Without a test load.
+  Throughput throughput;
+  // The most that this device has carried earlier without being busy.
+  Throughput proven_throughput;
 };
 
 struct ServerMeasurement {
@@ -34,6 +42,7 @@ struct ServerMeasurement {
   // It is rated, but no other server is compared with it.
   bool is_suspect = false;
   uint32_t zone_index = 0;
+  uint32_t host_index = 0;
   double load = 0;  // See rpc/load_unit.h.
   double event_loop_utilization = 0;
   DeviceMeasurement writes;
@@ -52,16 +61,18 @@ enum class Rating : uint8_t {
 
 struct Comparison {
   Rating rating = Rating::kUnknown;
-  double value = 0;
+  std::optional<double> value;  // Unless it has no measurement.
   double peer_value = 0;
 };
 
 using ServerComparison = std::array<Comparison, kIndicatorCount>;  // By proto::Indicator.
 
-// A larger group of slow servers is a hardware model or a common fault, and has no outliers.
-size_t compute_max_outlier_count(size_t server_count);
+Comparison rate_value(proto::Indicator indicator, double value, double peer_value);
 
-// The result has the order of `servers`. It takes O(n log n) time in the servers and links.
+// The device then has a queue so often that its latencies may show a limit of its throughput.
+bool is_device_busy(const ServerMeasurement& server);
+
+// The result has the order of `servers`.
 std::vector<ServerComparison> compare_with_peers(std::span<const ServerMeasurement> servers);
 
 }  // namespace buddy

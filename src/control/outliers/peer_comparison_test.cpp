@@ -28,9 +28,10 @@ class PeerComparisonTest : public testing::Test {
       ServerMeasurement& server =
           servers.emplace_back(ServerMeasurement{.is_known = true,
                                                  .zone_index = static_cast<uint32_t>(index % 3),
+                                                 .host_index = static_cast<uint32_t>(index),
                                                  .load = kLoad,
-                                                 .writes = {0.0002, 200},
-                                                 .reads = {0.0001, 50}});
+                                                 .writes = {0.0002, {200, 2 * kMiB}},
+                                                 .reads = {0.0001, {50, kMiB}}});
       for (size_t peer = 0; peer < count; ++peer) {
         const size_t distance = (peer + count - index) % count;
         if (peer % 3 != index % 3 && std::min(distance, count - distance) <= 12)
@@ -75,7 +76,7 @@ TEST_F(PeerComparisonTest, NamesEachFaultyServerAndNoneOfItsPartners) {
     EXPECT_THAT(list_outliers(), IsEmpty());
     change_links(0, delay_packets);
     change_links(1, lose_packets);
-    servers[2].writes.service_seconds = 0.005;
+    servers[2].writes.service_seconds = 0.002;
     servers[3].reads.service_seconds = 0.005;
     EXPECT_THAT(list_outliers(),
                 ElementsAre(Pair(0, INDICATOR_ROUND_TRIP), Pair(1, INDICATOR_PACKET_LOSS),
@@ -109,9 +110,9 @@ TEST_F(PeerComparisonTest, SmallExcessIsNoOutlierWhateverItsRatio) {
 }
 
 TEST_F(PeerComparisonTest, GroupAboveTheLimitIsASecondModel) {
-  for (const size_t count : {6, 30, 500}) {
+  for (const auto& [count, limit] : {std::pair<size_t, size_t>(6, 1), {30, 2}, {500, 10}}) {
     create_servers(count);
-    const size_t limit = compute_max_outlier_count(count);
+    for (ServerMeasurement& server : servers) server.writes.throughput = {5, 64 * kKiB};
     for (size_t index = 0; index < limit; ++index) servers[index].writes.service_seconds = 0.01;
     EXPECT_EQ(list_outliers().size(), limit);
     servers[limit].writes.service_seconds = 0.008;
@@ -123,7 +124,7 @@ TEST_F(PeerComparisonTest, GroupAboveTheLimitIsASecondModel) {
 
 TEST_F(PeerComparisonTest, SuspectHidesNoOtherOutlier) {
   create_servers(9);
-  servers[0].writes.service_seconds = servers[1].writes.service_seconds = 0.01;
+  servers[0].writes.service_seconds = servers[1].writes.service_seconds = 0.002;
   servers[0].is_suspect = true;
   EXPECT_THAT(list_outliers(),
               ElementsAre(Pair(0, INDICATOR_DISK_WRITE), Pair(1, INDICATOR_DISK_WRITE)));
@@ -148,12 +149,37 @@ TEST_F(PeerComparisonTest, BusiestServerWithLossButNoQueueIsAnOutlier) {
 
 TEST_F(PeerComparisonTest, BusyDiskIsComparedWithBusyPeers) {
   create_servers(30);
-  servers[0].writes = servers[1].writes = {0.005, 5000};
+  servers[0].writes = servers[1].writes = {0.002, {200, 2 * kMiB}};
+  for (ServerMeasurement& server : std::span(servers).subspan(2))
+    server.writes.throughput = {2, 8 * kKiB};
   EXPECT_THAT(list_outliers(), IsEmpty());
   servers[1].writes.service_seconds = 0.0003;
   EXPECT_THAT(list_outliers(), ElementsAre(Pair(0, INDICATOR_DISK_WRITE)));
   servers[0].event_loop_utilization = 0.9;
   EXPECT_THAT(list_outliers(), IsEmpty());
+}
+
+TEST_F(PeerComparisonTest, SaturatedDiskIsAnOutlierOnlyIfAHigherThroughputWasCarried) {
+  create_servers(9);
+  servers[0].reads = {0.008, {120, 16 * kMiB}};
+  servers[0].writes.service_seconds = 0.002;
+  servers[1].reads.throughput = {1000, 4 * kMiB};
+  EXPECT_THAT(list_outliers(), IsEmpty());
+  servers[0].reads.proven_throughput = {200, 20 * kMiB};
+  EXPECT_EQ(list_outliers().size(), 2U);
+  std::swap(servers[0].reads.proven_throughput, servers[1].reads.throughput);
+  EXPECT_EQ(list_outliers().size(), 2U);
+}
+
+TEST_F(PeerComparisonTest, ServersOfOneHostAreOutliersTogetherUnlessItIsALargeShare) {
+  for (const auto& [host_count, expected_count] : {std::pair<size_t, size_t>(12, 5), {3, 0}}) {
+    create_servers(60);
+    for (size_t index = 0; index < servers.size(); ++index) {
+      servers[index].host_index = static_cast<uint32_t>(index % host_count);
+      if (index % host_count == 0) change_links(index, delay_packets);
+    }
+    EXPECT_EQ(list_outliers().size(), expected_count);
+  }
 }
 
 TEST_F(PeerComparisonTest, DistantZoneOfOneServerIsNoOutlier) {
@@ -164,7 +190,7 @@ TEST_F(PeerComparisonTest, DistantZoneOfOneServerIsNoOutlier) {
 
 TEST_F(PeerComparisonTest, ThreeServersHaveNoOutlier) {
   create_servers(3);
-  servers[0].writes.service_seconds = 0.05;
+  servers[0].writes.service_seconds = 0.002;
   EXPECT_THAT(list_outliers(), IsEmpty());
 }
 

@@ -220,6 +220,47 @@ TEST_F(OutlierTest, VolumeThatSaturatesItsDisksMovesNothing) {
   expect_no_outlier_for(50s);
 }
 
+TEST_F(OutlierTest, ReaderThatSaturatesTheBandwidthOfItsDiskMovesNothing) {
+  start_volumes();
+  cluster->run_for(30s);
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_disk_conditions(server, {.bytes_per_second = 4 * kMiB});
+  std::function<void(const Result<>&)> read = [&](const Result<>&) {
+    get_client().submit_request(volume, VolumeHistory::Kind::kRead, 0, 64 * kKiB / kSectorBytes,
+                                read);
+  };
+  for (int count = 0; count < 2; ++count) read({});
+  expect_no_outlier_for(50s);
+}
+
+TEST_F(OutlierTest, VolumesLeaveTheBusiestServerIfItsDiskBecomesSlow) {
+  start_volumes({.server_count = 6}, 12);
+  for (const VolumeId id : volumes) {
+    const ServerPair pair = cluster->get_pair(id);
+    if (&pair.primary == old_primary || &pair.buddy == old_primary)
+      requests.insert(requests.end(), 10, id);
+  }
+  request_interval = 5ms;
+  run_load(12s);
+  set_disk_conditions(*old_primary, kSlowDisk);
+  EXPECT_TRUE(wait_for_ejection(*old_primary));
+}
+
+TEST_F(OutlierTest, VolumesLeaveAllServersOfAHostWithALossyLink) {
+  start_volumes({.server_count = 12, .host_count = 6}, 24);
+  std::vector<const SimulatedServer*> servers;
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    const auto get_host = [](const auto& member) {
+      return member.get_loop_options().front().physical_host;
+    };
+    if (get_host(server) == get_host(*old_buddy)) servers.push_back(&server);
+  }
+  ASSERT_EQ(servers.size(), 2U);
+  for (const SimulatedServer* server : servers)
+    set_link_conditions(*server, {.loss_probability = 0.03});
+  for (const SimulatedServer* server : servers) EXPECT_TRUE(wait_for_ejection(*server));
+}
+
 // A benchmark, which prints its figures. Run it with --gtest_also_run_disabled_tests.
 TEST_F(OutlierTest, DISABLED_P99RecoversFromASlowDiskAndALossyLinkAmongThirtyServers) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/outliers/peer_comparison.h"
+#include "control/outliers/outlier_group.h"
 
 namespace buddy {
 namespace {
@@ -72,6 +72,9 @@ FaultRepair run_gray_fault(SimulatedCluster& cluster) {
 }
 
 void repair_outlier_disks(SimulatedCluster& cluster) {
+  std::vector<uint32_t> host_indexes;
+  for (const auto& [name, server] : cluster.get_state().servers)
+    host_indexes.push_back(server.host_index);
   std::vector<SimulatedDisk*> slow_disks;
   for (const SimulatedServer& server : cluster.get_servers()) {
     SimulatedDisk& disk = server.get_host().get_disk();
@@ -79,7 +82,8 @@ void repair_outlier_disks(SimulatedCluster& cluster) {
         disk.get_conditions().maximum_latency > DiskConditions{}.maximum_latency)
       slow_disks.push_back(&disk);
   }
-  if (slow_disks.size() > compute_max_outlier_count(cluster.get_servers().size())) return;
+  // A suspect is no peer, so it leaves as many other outliers.
+  if (slow_disks.size() > 2 * OutlierGroup(host_indexes).get_max_server_count()) return;
   for (SimulatedDisk* disk : slow_disks) set_max_latency(*disk, DiskConditions{}.maximum_latency);
 }
 
