@@ -41,9 +41,10 @@ std::optional<VolumeId> ReturnQueue::pop(MonotonicTime now) {
 }
 
 Duration ReturnQueue::get_interval(const Backlog& backlog) const {
-  LoadLevel level = get_load_level_(backlog.order.begin()->second);
-  if (level == LoadLevel::kLight && total_peak_count_ > kMaxLightCount) level = LoadLevel::kBusy;
-  const Pace& pace = kPaces[to_integer(level)];
+  const LoadLevel level = get_load_level_(backlog.order.begin()->second);
+  Pace pace = kPaces[to_integer(level)];
+  if (level == LoadLevel::kLight && total_peak_count_ > kMaxLightCount)
+    pace.max_interval = kPaces[to_integer(LoadLevel::kBusy)].max_interval;
   return std::min(pace.max_interval, pace.max_duration / static_cast<int64_t>(backlog.peak_count));
 }
 

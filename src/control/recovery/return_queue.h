@@ -23,10 +23,10 @@ class ReturnQueue {
   };
   // By LoadLevel. A saturated disk still has turns, because each relieves it of a volume.
   static constexpr std::array<Pace, 4> kPaces{
-      {{5ms, 27s}, {20ms, 27s}, {400ms, 27s}, {400ms, 4min}}};
+      {{5ms, 27s}, {20ms, 27s}, {400ms, 2min}, {400ms, 6min}}};
 
   // The volumes of about one server. More would load the returned disks before their reports show
-  // it, so light load then counts as busy.
+  // it, so light load then has the interval of kBusy.
   static constexpr size_t kMaxLightCount = 200;
 
   explicit ReturnQueue(std::function<LoadLevel(VolumeId)> get_load_level)

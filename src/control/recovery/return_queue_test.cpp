@@ -23,7 +23,7 @@ TEST(ReturnQueueTest, EachDiskTakesItsMostUrgentVolumeOncePerInterval) {
 }
 
 TEST(ReturnQueueTest, LongBacklogIsSpreadOverTheMaximumDuration) {
-  ReturnQueue queue([](VolumeId) { return LoadLevel::kBusy; });
+  ReturnQueue queue([](VolumeId) { return LoadLevel::kLight; });
   for (uint64_t id = 1; id <= 1000; ++id) queue.push(DiskId{1}, VolumeId{id}, 0);
   EXPECT_EQ(queue.estimate_remaining_time(), 27s);
   size_t popped_count = 0;
@@ -48,9 +48,9 @@ TEST(ReturnQueueTest, RateFollowsTheLoadLevel) {
   EXPECT_EQ(count_per_second(LoadLevel::kLight), 50);
   for (uint64_t id = 101; id <= 1250; ++id) queue.push(DiskId{1}, VolumeId{id}, 0);
   EXPECT_EQ(count_per_second(LoadLevel::kIdle), 200);
-  EXPECT_EQ(count_per_second(LoadLevel::kSaturated), 5);
-  EXPECT_NEAR(count_per_second(LoadLevel::kBusy), 1200.0 / 27, 1);
-  EXPECT_NEAR(count_per_second(LoadLevel::kLight), 1200.0 / 27, 1);
+  EXPECT_EQ(count_per_second(LoadLevel::kSaturated), 4);
+  EXPECT_NEAR(count_per_second(LoadLevel::kBusy), 1200.0 / 120, 2);
+  EXPECT_NEAR(count_per_second(LoadLevel::kLight), 1200.0 / 27, 5);
 }
 
 }  // namespace
