@@ -10,6 +10,10 @@ namespace {
 constexpr double kInitialBytesPerSecond = 64 * kKiB;
 constexpr double kRequestsPerWindow = 2;
 constexpr double kEfficientWindowBytes = 64 * kKiB;
+// Each request costs both disks an operation, and shorter ones fragment the target's copy. So they
+// have this size even in a smaller window, unless they would occupy a link for kMaxTransferTime.
+constexpr double kEfficientRequestBytes = 32 * kKiB;
+constexpr Duration kMaxTransferTime = 100us;
 // A reply changes the logarithm of the window by one step, and a very late one by up to two.
 constexpr double kStep = 0.1;
 constexpr double kMaxDecreaseSteps = 2;
@@ -32,10 +36,14 @@ constexpr double kMinFloorShare = 0.1;
 
 uint64_t BackgroundWindow::get_request_bytes() const {
   // On a long path, the window is mostly in transit, and half of it would exceed the allowed delay.
-  const double size_bytes =
+  const double window_share_bytes =
       std::clamp(window_bytes_ * allowed_share_, std::min(window_bytes_, kEfficientWindowBytes),
                  window_bytes_) /
       kRequestsPerWindow;
+  const double timely_bytes =
+      path_bytes_per_second_ * to_seconds(min_round_trip_ + kMaxTransferTime);
+  const double size_bytes =
+      std::max(window_share_bytes, std::min(timely_bytes, kEfficientRequestBytes));
   return std::max<uint64_t>(static_cast<uint64_t>(size_bytes) / kBlockBytes, 1) * kBlockBytes;
 }
 
@@ -60,7 +68,11 @@ void BackgroundWindow::record_send(uint64_t size_bytes, MonotonicTime now) {
 }
 
 // A short queue overflows instead of growing, so its delay alone would never lower the floor.
-void BackgroundWindow::record_round_trip(Duration round_trip) {
+void BackgroundWindow::record_round_trip(uint64_t size_bytes, Duration round_trip) {
+  round_trip = std::max<Duration>(round_trip, 1us);
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  path_bytes_per_second_ =
+      std::max(path_bytes_per_second_, static_cast<double>(size_bytes) / to_seconds(round_trip));
   const Duration previous = std::exchange(latest_round_trip_, round_trip);
   if (reply_count_ == 0) return;
   const bool is_loss = round_trip > std::max(previous, target_delay_) + kLossDelayIncrease;

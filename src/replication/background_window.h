@@ -41,8 +41,8 @@ class BackgroundWindow {
   // Duration::max() waits for a reply.
   Duration get_send_delay(uint64_t unanswered_bytes, MonotonicTime now);
   void record_send(uint64_t size_bytes, MonotonicTime now);
-  // The network's part of a reply's delay, which reveals lost packets.
-  void record_round_trip(Duration round_trip);
+  // The network's part of a reply's delay, which reveals lost packets and the path's rate.
+  void record_round_trip(uint64_t size_bytes, Duration round_trip);
   // `delay` is how long the request of `size_bytes` took.
   void record_reply(uint64_t size_bytes, Duration delay, const BackgroundLimits& limits);
 
@@ -61,6 +61,9 @@ class BackgroundWindow {
   uint64_t reply_count_ = 0;
   Duration latest_delay_{};
   Duration latest_round_trip_{};
+  Duration min_round_trip_ = 1h;
+  // A lower bound of the path's rate: the most that one request has achieved.
+  double path_bytes_per_second_ = 0;
   Duration min_delay_ = Duration::max();
   // The delay of a path that has become much longer than min_delay_, or 0.
   Duration rerouted_delay_{};

@@ -37,7 +37,7 @@ class BackgroundWindowTest : public testing::Test {
            requests.erase(requests.begin())) {
         const Request& request = requests.begin()->second;
         request.stream->unanswered_bytes -= request.size_bytes;
-        request.stream->window.record_round_trip(now - request.send_time);
+        request.stream->window.record_round_trip(request.size_bytes, now - request.send_time);
         request.stream->window.record_reply(request.size_bytes, now - request.send_time, limits);
       }
       for (Stream& stream : streams) {
@@ -91,6 +91,18 @@ TEST_F(BackgroundWindowTest, StartsLowAndThenFillsTheLinkWithAShortQueue) {
     run_for(1s);
     EXPECT_GT(run_for(1s), link_bytes_per_second * 0.85);
     EXPECT_LT(queue_delays.get_quantile(0.99), 3ms);
+  }
+}
+
+TEST_F(BackgroundWindowTest, SlowStreamSendsLongRequestsOnlyOverAFastLink) {
+  limits.max_bytes_per_second = 200 * kKiB;
+  path_delay = 60us;
+  for (const auto& [rate, expected_bytes] : {std::pair{3e6, kBlockBytes}, {1e9, 32 * kKiB}}) {
+    link_bytes_per_second = rate;
+    requests.clear();
+    streams.assign(1, {});
+    run_for(2s);
+    EXPECT_EQ(streams[0].window.get_request_bytes(), expected_bytes);
   }
 }
 

@@ -121,7 +121,7 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
       static_cast<double>(lease_.min_bytes_per_second()) * to_seconds(sent.read_delay);
   min_chunk_bytes_ =
       lease_.is_rebuild() ? (3 * min_chunk_bytes_ + static_cast<uint64_t>(floor_bytes)) / 4 : 0;
-  window_.record_round_trip(reply_delay - 1us * reply.hold_microseconds);
+  window_.record_round_trip(sent.window_bytes, reply_delay - 1us * reply.hold_microseconds);
   window_.record_reply(sent.window_bytes, delay, limits);
 }
 
