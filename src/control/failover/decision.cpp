@@ -146,13 +146,7 @@ Duration get_remaining_witness_time(const Situation& situation) {
   const PairReport& report = get_sender_report(situation).pair;
   const bool has_one_witness =
       report.partner_health == Health::kUnreachable || report.client_health != Health::kHealthy;
-  // A backlog on a client's path has used up the detection time, although each change of that
-  // path's health restarts the age.
-  const bool is_complaint_overdue = situation.has_client_backlog &&
-                                    report.partner_health == Health::kHealthy &&
-                                    !is_bug_seeded("backlog_awaits_second_witness");
-  const Duration remaining_time =
-      is_complaint_overdue ? 0s : kMaxDetectionTime - report.detection_time;
+  const Duration remaining_time = kMaxDetectionTime - report.detection_time;
   // Repeated losses silence one connection for several retransmission timeouts.
   const bool may_be_congestion =
       get_sender_report(situation).is_network_congested ||
@@ -193,9 +187,8 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
   return other_option && *other_option < option;
 }
 
-// A slow or incomplete pair blocks its clients whichever member is the primary. So does a primary
-// that waits for a silent buddy, until it has had an attempt. Their complaint is then no evidence
-// against it.
+// A slow or incomplete pair blocks its clients whichever member is the primary. Their complaint is
+// then no evidence against it.
 void ignore_explained_complaint(Situation& situation) {
   const Member& primary = situation.sender.is_primary ? situation.sender : situation.other;
   Member& buddy = situation.sender.is_primary ? situation.other : situation.sender;
@@ -204,13 +197,7 @@ void ignore_explained_complaint(Situation& situation) {
   const bool is_pair_slow =
       std::max(buddy.health, view_partner(primary, *buddy.report).health) == Health::kDegraded &&
       !is_bug_seeded("slow_pair_swaps_roles");
-  const bool is_buddy_silent = primary.report &&
-                               primary.report->pair.partner_health == Health::kUnreachable &&
-                               !primary.had_last_grant &&
-                               find_best_option(primary, buddy, *primary.report,
-                                                /*is_partner_lost=*/false, /*is_serving=*/false);
-  if (is_pair_slow || !primary.is_complete || is_buddy_silent)
-    buddy.report->pair.client_health = Health::kHealthy;
+  if (is_pair_slow || !primary.is_complete) buddy.report->pair.client_health = Health::kHealthy;
 }
 
 bool may_follow_directive(const Situation& situation, bool is_serving) {

@@ -353,15 +353,6 @@ TEST(SlowLinkTest, SilentPartnerNeedsSecondWitnessDespiteBacklog) {
   EXPECT_EQ(choose_configuration(situation), Decision::kWait);
 }
 
-TEST(ComplaintTest, BacklogNeedsNoSecondWitness) {
-  Situation situation{
-      .sender = {.report = MemberReport{.pair = {.client_health = Health::kDegraded}}},
-      .other = {.is_primary = true}};
-  EXPECT_EQ(choose_configuration(situation), Decision::kWait);
-  situation.has_client_backlog = true;
-  EXPECT_EQ(choose_configuration(situation), Decision::kRenewPair);
-}
-
 TEST(ComplaintTest, SlowBuddyThatBlocksAClientIsReplacedDuringOverload) {
   const Situation situation{
       .sender = {.is_primary = true,
@@ -384,17 +375,6 @@ TEST(ComplaintTest, SlowOrIncompletePairDoesNotSwapRoles) {
   Situation incomplete = blocked;
   incomplete.sender.is_complete = incomplete.other.is_complete = false;
   EXPECT_EQ(choose_configuration(incomplete), Decision::kKeep);
-}
-
-TEST(ComplaintTest, BlockedPrimaryGetsTheFirstAttemptIfItsBuddyIsSilent) {
-  Situation situation{
-      .sender = {.report = MemberReport{.pair = {.client_health = Health::kBlocked, .age = 1min}}},
-      .other = {.is_primary = true,
-                .report = MemberReport{.pair = {.partner_health = Health::kUnreachable},
-                                       .replacement = Candidate{}}}};
-  EXPECT_EQ(choose_configuration(situation), Decision::kKeep);
-  situation.other.had_last_grant = true;
-  EXPECT_EQ(choose_configuration(situation), Decision::kRenewPair);
 }
 
 }  // namespace
