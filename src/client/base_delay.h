@@ -29,7 +29,11 @@ class BaseDelay {
     // The attempts of one round trip share its delay.
     if (send_time < sample_time_) return minimum_;
     sample_time_ = now;
-    mean_ = mean_ ? *mean_ + (delay - *mean_) / (is_draining ? 2 : 8) : delay;
+    if (!mean_) mean_ = delay;
+    // The mean must forget a queue within a drain, which has few round trips on a long path.
+    const int64_t divisor =
+        is_draining ? std::clamp<int64_t>(kDrainDuration / 3 / (*mean_ + 1us), 2, 8) : 8;
+    *mean_ += (delay - *mean_) / divisor;
     if (now >= period_end_time_) {
       minimum_ = std::exchange(next_minimum_, Duration::max());
       period_end_time_ = now + kPeriod;

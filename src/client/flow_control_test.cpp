@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include "health/stall_bound.h"
-#include "simulator/known_miss.h"
 #include "simulator/simulated_world.h"
 
 namespace buddy {
@@ -92,9 +91,7 @@ TEST_F(FlowControlTest, AcceptsLongerRoute) {
 TEST_F(FlowControlTest, JitterDoesNotCollapseWindow) {
   const auto get_round_trip = [this] { return 3ms + world.get_random().generate_exponential(3ms); };
   run_load(2s, get_round_trip);
-  const double used_share = run_load(20s, get_round_trip);
-  EXPECT_GT(used_share, 0.5);
-  check_known_miss(0.9, used_share, 2, "the few samples of a drain underestimate the base delay");
+  EXPECT_GT(run_load(20s, get_round_trip), 0.9);
 }
 
 TEST_F(FlowControlTest, OrdinaryGuestIgnoresStandingQueueBelowOverload) {
