@@ -146,11 +146,11 @@ def test_remaining_bytes_of_a_clone_are_those_of_its_snapshot(create_cluster):
         assert remaining_bytes <= 4 * MIB
 
 
-@known_bug("`load_high` does not see links", is_intermittent=True)
 @in_private_namespaces
 def test_saturated_links_raise_load_high(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
     cluster.create_volume("disk")
+    cluster.run("settings", "set", "zone_link_bytes_per_second=5000000")
     with contextlib.ExitStack() as stack:
         for host in get_hosts(cluster, "server"):
             stack.enter_context(network.limit_rate(host, "40mbit"))
@@ -159,6 +159,4 @@ def test_saturated_links_raise_load_high(create_cluster):
         end_time = time.monotonic() + 12
         while time.monotonic() < end_time:
             handle.pwrite(bytes(range(256)) * 1024, 0)
-        is_reported = has_finding(cluster, "load_high")
-    with check_known_bug():
-        assert is_reported
+        assert has_finding(cluster, "load_high")

@@ -37,6 +37,7 @@ void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus 
 
 void TrafficStatistics::record_append(const Frame& frame, MonotonicTime now) {
   idle_time_ = now + kIdleTimeout;
+  total_.appended_bytes += frame.payload.size();
   Append append;
   total_cost_ += compute_request_cost(frame.payload.size());
   if (frame.decode_header(append)) loads_.record_write(append.volume, frame.payload.size());
@@ -89,6 +90,10 @@ void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaire
   total_.repaired_block_count = repaired_block_count;
   report.set_read_count(total_.read_count - reported_.read_count);
   report.set_write_count(total_.write_count - reported_.write_count);
+  // A primary forwards each write to its buddy.
+  const uint64_t written_bytes = total_.written_bytes - reported_.written_bytes;
+  report.set_sent_bytes(written_bytes + total_.read_bytes - reported_.read_bytes);
+  report.set_received_bytes(written_bytes + total_.appended_bytes - reported_.appended_bytes);
   report.set_replay_bytes(total_.replay_bytes - reported_.replay_bytes);
   report.set_full_copy_bytes(total_.full_copy_bytes - reported_.full_copy_bytes);
   report.set_repaired_block_count(total_.repaired_block_count - reported_.repaired_block_count);

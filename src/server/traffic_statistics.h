@@ -37,6 +37,7 @@ class TrafficStatistics {
     uint64_t write_count = 0;
     uint64_t read_bytes = 0;
     uint64_t written_bytes = 0;
+    uint64_t appended_bytes = 0;
     uint64_t refusal_count = 0;
     uint64_t replay_bytes = 0;
     uint64_t full_copy_bytes = 0;

@@ -437,7 +437,7 @@ proto::ClusterStatus QueryService::get_status() {
 
   if (leader_ != nullptr) {
     *status.mutable_control() = leader_->context.counts;
-    leader_->traffic.describe_traffic(now, status);
+    leader_->traffic.describe_traffic(state_.settings, now, status);
     describe_refusals(leader_->registrar, status);
     if (const Result<> result = leader_->log_verifier.check_log(); !result)
       add_finding(status, proto::VERDICT_CRITICAL, "log_unverified", result.error().message);

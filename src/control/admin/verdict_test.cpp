@@ -68,5 +68,20 @@ TEST_F(VerdictTest, OneBusyServerRaisesLoadHigh) {
   EXPECT_TRUE(has_finding("load_high"));
 }
 
+TEST_F(VerdictTest, LinkThatCannotCarryAZoneOutageRaisesLoadHigh) {
+  for (int second = 0; second < 10; ++second) {
+    for (FakeServer& server : servers) send(server, "statistics <received_bytes: 1000>");
+    world.run_for(800ms);
+  }
+  EXPECT_FALSE(has_finding("load_high"));
+  call("update_settings <host_link_bytes_per_second: 1600>");
+  EXPECT_FALSE(has_finding("load_high"));
+  call("update_settings <host_link_bytes_per_second: 1400>");
+  EXPECT_TRUE(has_finding("load_high"));
+  // Each zone has several hosts.
+  call("update_settings <host_link_bytes_per_second: 0 zone_link_bytes_per_second: 1600>");
+  EXPECT_TRUE(has_finding("load_high"));
+}
+
 }  // namespace
 }  // namespace buddy::control_testing

@@ -25,6 +25,9 @@ void FleetStatistics::add_report(const Disk& sender, const proto::Statistics& st
   Interval& interval = intervals_[static_cast<size_t>(second) % intervals_.size()];
   if (interval.second != second) interval = {.second = second};
   DiskReports& disk = disks_[sender.id];
+  disk.disk_index = sender.index;
+  disk.host_index = sender.server->host_index;
+  disk.rack_index = sender.server->rack_index;
   disk.zone_index = sender.server->zone_index;
   disk.time = now;
   disk.version = statistics.version();
@@ -32,12 +35,15 @@ void FleetStatistics::add_report(const Disk& sender, const proto::Statistics& st
   std::shift_right(disk.increments.begin(), disk.increments.end(), 1);
   // The first report to a new leader also covers the time without one.
   const std::chrono::microseconds length(statistics.interval_microseconds());
-  disk.increments[0] = {length > 0s ? to_seconds(length) : 1,
+  const double seconds = length > 0s ? to_seconds(length) : 1;
+  disk.increments[0] = {seconds,
                         statistics.read_count(),
                         statistics.write_count(),
                         statistics.replay_bytes() + statistics.full_copy_bytes(),
                         statistics.event_loop_utilization(),
-                        statistics.disk_utilization()};
+                        statistics.disk_utilization(),
+                        static_cast<double>(statistics.sent_bytes()) / seconds,
+                        static_cast<double>(statistics.received_bytes()) / seconds};
   const int bucket_count =
       std::min(statistics.write_latency_buckets_size(), statistics.write_latency_counts_size());
   for (int index = 0; index < bucket_count; ++index) {
@@ -51,7 +57,8 @@ void FleetStatistics::add_report(const Disk& sender, const proto::Statistics& st
                                      statistics.repaired_block_count());
 }
 
-void FleetStatistics::describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const {
+void FleetStatistics::describe_traffic(const proto::ClusterSettings& settings, MonotonicTime now,
+                                       proto::ClusterStatus& status) const {
   const int64_t second = (now - start_time_) / 1s;
   LatencyHistogram latencies;
   for (const Interval& interval : intervals_) {
@@ -84,39 +91,53 @@ void FleetStatistics::describe_traffic(MonotonicTime now, proto::ClusterStatus& 
   traffic.set_write_p99_seconds(to_seconds(latencies.get_quantile(0.99)));
   // Re-copy takes spare capacity on purpose.
   if (compute_rate(&Increments::recopy_bytes, kReportCount) > 0) return;
-  check_headroom(now, &Increments::event_loop_utilization, "event loops", status);
-  check_headroom(now, &Increments::disk_utilization, "disks", status);
+  check_headroom({"event loops", &DiskReports::disk_index, &Increments::event_loop_utilization},
+                 now, status);
+  check_headroom({"disks", &DiskReports::disk_index, &Increments::disk_utilization}, now, status);
+  for (const auto& [level, index, capacity] :
+       {std::tuple{"hosts", &DiskReports::host_index, settings.host_link_bytes_per_second()},
+        {"racks", &DiskReports::rack_index, settings.rack_link_bytes_per_second()},
+        {"zones", &DiskReports::zone_index, settings.zone_link_bytes_per_second()}}) {
+    if (capacity == 0) continue;
+    for (const auto& [direction, load] : {std::pair{"from", &Increments::sent_bytes_per_second},
+                                          {"to", &Increments::received_bytes_per_second}}) {
+      check_headroom({fmt::format("links {} the {}", direction, level), index, load,
+                      static_cast<double>(capacity), "add bandwidth"},
+                     now, status);
+    }
+  }
 }
 
-void FleetStatistics::check_headroom(MonotonicTime now, double Increments::*utilization,
-                                     std::string_view resource,
+void FleetStatistics::check_headroom(const ResourceKind& kind, MonotonicTime now,
                                      proto::ClusterStatus& status) const {
-  std::map<uint32_t, double> disk_counts_by_zone;
-  double largest_zone_disk_count = 0;
-  double disk_count = 0;
-  double load = 0;
+  std::map<uint32_t, double> loads;
+  std::map<uint32_t, double> counts_by_zone;
+  double largest_zone_count = 0;
+  double total_load = 0;
   double peak_load = 0;
   for (const auto& [id, disk] : disks_) {
     if (now - disk.time > kReportLifetime) continue;
-    ++disk_count;
-    largest_zone_disk_count =
-        std::max(largest_zone_disk_count, ++disk_counts_by_zone[disk.zone_index]);
+    const auto [entry, is_new] = loads.try_emplace(disk.*kind.index);
+    counts_by_zone[disk.zone_index] += is_new ? 1 : 0;
+    largest_zone_count = std::max(largest_zone_count, counts_by_zone[disk.zone_index]);
     double disk_load = 0;
     for (const Increments& report : disk.increments)
-      disk_load += report.*utilization / kReportCount;
-    load += disk_load;
-    peak_load = std::max(peak_load, disk_load);
+      disk_load += report.*kind.load / kind.capacity / kReportCount;
+    total_load += disk_load;
+    peak_load = std::max(peak_load, entry->second += disk_load);
   }
-  if (disk_counts_by_zone.size() < kMinHeadroomZoneCount) return;
-  // Each remaining disk takes an equal share of the absent zone's load.
-  const double mean_load = load / disk_count;
+  const auto count = static_cast<double>(loads.size());
+  // One host may have servers of every zone.
+  if (counts_by_zone.size() < kMinHeadroomZoneCount || largest_zone_count == count) return;
+  // Each remaining resource takes an equal share of the absent zone's load.
+  const double mean_load = total_load / count;
   const double outage_load =
-      peak_load + mean_load * largest_zone_disk_count / (disk_count - largest_zone_disk_count);
+      peak_load + mean_load * largest_zone_count / (count - largest_zone_count);
   if (outage_load <= 1) return;
   add_finding(status, proto::VERDICT_WARNING, "load_high",
               fmt::format("the {} are {:.0f}% busy, and the busiest would need {:.0f}% in a zone "
-                          "outage: add servers",
-                          resource, 100 * mean_load, 100 * outage_load));
+                          "outage: {}",
+                          kind.name, 100 * mean_load, 100 * outage_load, kind.remedy));
 }
 
 const std::string* FleetStatistics::find_version(DiskId disk) const {

@@ -21,7 +21,8 @@ class FleetStatistics {
   void add_report(const Disk& sender, const proto::Statistics& statistics, MonotonicTime now);
   // Returns the increments of the cumulative counters since the last call.
   proto::CounterEntry take_counters() { return std::exchange(counters_, {}); }
-  void describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const;
+  void describe_traffic(const proto::ClusterSettings& settings, MonotonicTime now,
+                        proto::ClusterStatus& status) const;
   // Null if the disk has not reported in this term.
   const std::string* find_version(DiskId disk) const;
   // MonotonicTime::min() if the disk has not reported in this term.
@@ -40,10 +41,15 @@ class FleetStatistics {
     uint64_t recopy_bytes = 0;
     double event_loop_utilization = 0;
     double disk_utilization = 0;
+    double sent_bytes_per_second = 0;
+    double received_bytes_per_second = 0;
   };
 
   struct DiskReports {
     MonotonicTime time;
+    uint32_t disk_index = 0;
+    uint32_t host_index = 0;
+    uint32_t rack_index = 0;
     uint32_t zone_index = 0;
     std::string version;
     std::vector<uint64_t> linked_peers;
@@ -55,8 +61,17 @@ class FleetStatistics {
     LatencyHistogram write_latencies;
   };
 
+  // The disks with the same `index` share one resource, which carries a `load` of up to `capacity`.
+  struct ResourceKind {
+    std::string name;
+    uint32_t DiskReports::*index;
+    double Increments::*load;
+    double capacity = 1;
+    std::string_view remedy = "add servers";
+  };
+
   // Warns if the other zones could not carry the load of the largest one too.
-  void check_headroom(MonotonicTime now, double Increments::*utilization, std::string_view resource,
+  void check_headroom(const ResourceKind& kind, MonotonicTime now,
                       proto::ClusterStatus& status) const;
 
   MonotonicTime start_time_;

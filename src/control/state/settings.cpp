@@ -21,6 +21,9 @@ Result<> validate_settings(const proto::ClusterSettings& settings) {
        {std::pair{"server_bytes_per_second", settings.server_bytes_per_second()},
         {"rack_bytes_per_second", settings.rack_bytes_per_second()},
         {"zone_bytes_per_second", settings.zone_bytes_per_second()},
+        {"host_link_bytes_per_second", settings.host_link_bytes_per_second()},
+        {"rack_link_bytes_per_second", settings.rack_link_bytes_per_second()},
+        {"zone_link_bytes_per_second", settings.zone_link_bytes_per_second()},
         {"scrub_bytes_per_second", settings.scrub_bytes_per_second()}}) {
     RETURN_IF_ERROR(check_range(name, rate, 0, kMaxBytesPerSecond));
   }
