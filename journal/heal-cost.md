@@ -41,6 +41,24 @@ least twice the manifest. The checkpoints had taken about 70% of a core on each 
 | A client does not complain during its first handshake | An attach over a slow handshake causes 0 requests instead of 3. The fleet's 115,000 refusals during its attaches were not reproduced, so this cause is a guess |
 | Returns follow the load | A saturated loop gets 5 of 1,200 queued rejoins per second instead of 44 |
 
+## On a quiet machine
+
+`benchmarks/dense_heal.py` ran on 32 otherwise idle cores of an AMD EPYC, with tmpfs and three clusters at once. The first row of each group is one run, and the others three.
+
+| cluster | version | longest stall, s | write p99 after the heal, ms | requests per commit | heal, s |
+| --- | --- | --- | --- | --- | --- |
+| 12 servers, 4 cores | Before | 0.67 | 156 | 1.75 | |
+| | Busy disks finish their rejoins in 27 s | 0.42 to 0.51 | 11 to 16 | 1.17 to 1.24 | 33 to 34 |
+| | In 2 min (chosen) | 0.58 to 0.59 | 15 to 23 | 1.15 to 1.16 | 53 to 56 |
+| 12 servers, 2 cores | Before | 6.9 | 5,505 | 3.7 | 74 |
+| | 27 s | 1.5 to 4.2 | 78 to 3,015 | 1.16 to 1.23 | 46 to 60 |
+| | 2 min | 1.2 to 3.7 | 74 to 229 | 1.17 to 1.21 | 125 to 128 |
+| 30 servers, 16 cores, 150,000 volumes | Before | 1.6 | 98 | 1.40 | |
+| | 27 s | 0.70 to 0.82 | 5 to 7 | 1.36 to 1.42 | 34 |
+| | 2 min | 0.63 to 0.95 | 8 to 9 | 1.35 to 1.37 | 65 to 68 |
+
+The longer time helps only where the processors are nearly saturated. Its runs were on another machine of the same kind and 70 s longer, so their worst window is the worst of more.
+
 ## Options that were rejected
 
 - **A periodic poll of all copies as a safety net.** In tests with few volumes it would visit each at every tick, and so hide a
