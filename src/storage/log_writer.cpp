@@ -8,6 +8,9 @@ namespace {
 
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
+// Or while one with this many data blocks is. A later batch counts as durable only after that one,
+// so its early start would gain little, and add two durable writes. See journal/request-costs.md.
+constexpr size_t kMinLargeBatchBlocks = 16;
 constexpr size_t kMaxWrites = kIntentLocations.size();
 // A header, a data block and a trailer. A batch without data is padded to this size, so that its
 // header and its trailer are not adjacent.
@@ -162,14 +165,19 @@ void LogWriter::schedule_submission() {
   if (submitted_count_ < batches_.size() && !submit_timer_->is_started()) submit_timer_->start(0s);
 }
 
+bool LogWriter::must_open_batch_wait(bool was_idle) const {
+  if (!was_idle && batches_.front().header.checksums.size() >= kMinLargeBatchBlocks) return true;
+  // The rest of a mutation that spans batches must not wait for a second round of writes.
+  const BatchHeader& header = batches_.back().header;
+  const bool continues_group = !header.checksums.empty() && header.operations.empty();
+  return submitted_count_ >= kMaxWritesBeforeOpenBatch && !continues_group;
+}
+
 void LogWriter::submit_batches() {
+  const bool was_idle = submitted_count_ == 0;
   while (submitted_count_ < std::min(batches_.size(), kMaxWrites)) {
     if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
-      // The rest of a mutation that spans batches must not wait for a second round of writes.
-      const bool continues_group =
-          !batches_.back().header.checksums.empty() && batches_.back().header.operations.empty();
-      if (submitted_count_ >= kMaxWritesBeforeOpenBatch && !continues_group) return;
-      if (is_deferred_()) return;
+      if (must_open_batch_wait(was_idle) || is_deferred_()) return;
       close_batch();
     }
     tasks_.adopt(write_batch(batches_[submitted_count_++]));

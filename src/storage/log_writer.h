@@ -88,6 +88,8 @@ class LogWriter {
   uint64_t get_free_blocks(const Batch& batch) const;
   uint64_t count_trailer_blocks(const Batch& batch) const;
   Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
+  // `was_idle` says that all running writes have started in this call of submit_batches.
+  bool must_open_batch_wait(bool was_idle) const;
   void submit_batches();
   Task<> write_batch(Batch& batch);
   void complete_oldest_batch();
