@@ -78,11 +78,9 @@ class Geometry {
     const uint64_t blocks = std::min({cache_bytes_ / 512, capacity_blocks_ / 128, kMaxLogBlocks});
     return std::max(blocks, get_floor_blocks());
   }
-  // A burst may use space to save index merges too.
   uint64_t get_checkpoint_blocks(uint64_t live_blocks) const {
     return std::clamp(
-        std::max({live_blocks / kLiveBlocksPerLogBlock, shard_count_ * kMinBlocksPerShard,
-                  std::min(burst_blocks_, live_blocks / 4)}),
+        std::max(live_blocks / kLiveBlocksPerLogBlock, shard_count_ * kMinBlocksPerShard),
         get_floor_blocks(), get_max_checkpoint_blocks());
   }
 
