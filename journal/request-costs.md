@@ -93,6 +93,36 @@ So chains have a depth of up to 64. Beyond it, the gain is within the noise, and
 
 Filling a small store remains slower than in 0.1.0. Per GiB, it takes 4,600 durable writes instead of 2,100, and 58 checkpoints instead of 21.
 
+## Paired samples
+
+Six samples per variant could not resolve 10%. So a last experiment ran the variants of each job in random order, for 0.2 to 0.5 s each, in 12 to 24 rounds. The figures are geometric
+means of the ratio to the unchanged code within a round, with their standard error. The second is for CPU time per request.
+
+| variant | job | rate, or p50 | CPU | decision |
+| --- | --- | --- | --- | --- |
+| One open batch behind one of 16 blocks, except for the rest of a long write | Mixed sizes at depth 32 | 1.03 (0.03) | 0.97 | |
+| | Writes at depth 128 | 0.99 (0.08) | 0.97 | |
+| The same without that exception | Mixed sizes at depth 32 | 1.14 (0.04) | 0.91 | Taken. The exception remains for a write that finds the log idle |
+| | 1 MiB writes | 1.02 (0.01) | 0.99 | |
+| Also 4 instead of 2 MiB of pending bulk writes | 1 MiB writes | 1.07 (0.01) | 0.96 | No: a small write can wait behind all of it |
+| A checkpoint after 1/4 of the data | Writes at depth 128 | 1.11 (0.07) | 0.87 | Built for bursts, and reverted: the file grew to 2.7 times its data, against a goal of 2.5 |
+| Polling at any depth | Writes at depth 128 | 1.17 (0.06) | 1.22 | No: a server's cores are shared |
+| | Reads at depth 128 | 1.06 (0.03) | 1.53 | |
+
+These variants give up a guarantee, and only show what it costs.
+
+| without | job | rate, or p50 | CPU |
+| --- | --- | --- | --- |
+| Intent records | Write p50 at depth 1 | 0.84 (0.03) | 0.86 |
+| | 1 MiB writes; writes at depth 128 | 1.07 (0.01); 1.06 (0.06) | 0.98; 0.99 |
+| Intent records and seals | Paced p50 | 0.84 (0.02) | 0.89 |
+| Seals; `statx` | Paced p50 | 1.00 (0.03); 1.01 (0.03) | 1.00; 1.00 |
+| The confirmation of reads | Read p50 at depth 1; reads at depth 128; 1 MiB reads | 1.04 (0.02); 1.01 (0.05); 1.02 (0.03) | 1.01; 0.97; 0.91 |
+| The client's window for bulk requests | Every job that it limits | 0.90 to 1.03 | 0.99 to 1.10 |
+
+A paced write takes 440 us of CPU time, against 180 us in a program that only forwards and writes. Its profile is flat: 45% is user code, with no function above 2.5%. The same path takes 35 us at
+depth 128, so most of that time is probably cache misses after each sleep. No change here reduced it.
+
 ## Allocations
 
 Each `fallocate` waits for the file's running writes. Filling a small store took 423 per GiB, because a raised demand was refilled one segment at a time. A burst now
