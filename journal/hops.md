@@ -114,4 +114,5 @@ A gateway's `zone` moves the primary there only if one member is in that zone. W
 | The client sends to both members | 1.15 ms | The members no longer get one order from the primary, so merges of partial blocks, snapshots and fences need a new protocol. The client sends twice the bytes |
 | Move one copy to the gateway's zone | 1.25 ms | One full copy within the budget, again after each migration to the third zone |
 
-The last one needs no new protocol, and also halves the latency of reads. It is the one to build, as a preference of the rebalancer.
+The last one needs no new protocol, and also halves the latency of reads. As a default it would copy a third of a fleet's data, and follow every migration, so it is left to `volume create --zone`.
+On a local cluster, the `zone` of an attachment's gateway moved the primary to the other member as soon as the rebalancer started, 30 s after the leader.

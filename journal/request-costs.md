@@ -132,6 +132,33 @@ The change was first reverted, because one seed of `OverwritesAtFullSpeedWaitFor
 A trace showed that the guest had used up the ready segments while all garbage was still in the log, so the store saw no reason to clean, and reported `ENOSPC`. That took 1 of 1,200 seeds.
 A store now awaits the running checkpoint of a long log first.
 
+## Result
+
+Three alternating runs of `benchmarks/run nbd` against each earlier version, on two idle machines. The comparison with 0.3.0 (`cf285776`) preceded the omitted trailer, the polling up to depth 64 and the
+larger allocations. Both preceded the rule for large batches. The ratios are of medians, and differences under 20% are within the runs' ranges.
+
+| job | 0.1.0 | now | ratio | ratio to 0.3.0 |
+| --- | --- | --- | --- | --- |
+| 600 writes/s: p50, ms | 0.63 | 0.70 | 1.12 | 1.04 |
+| Their CPU time, us | 430 | 467 | 1.09 | 0.99 |
+| Their KiB on both devices | 24.0 | 24.2 | 1.01 | 0.75, with the omitted trailer |
+| Three idle servers, % of a core | 1.67 | 0.58 | 0.35 | 0.93 |
+| Write at depth 1, p50, ms | 0.37 | 0.47 | 1.25 | 1.04 |
+| Writes/s at depth 128 | 73,200 | 54,100 | 0.74 | 1.27 |
+| Skewed writes/s | 19,900 | 56,900 | 2.86 | 1.11 |
+| Read at depth 1, p50, ms | 0.153 | 0.187 | 1.22 | 1.02 |
+| Reads/s at depth 32 | 30,500 | 49,800 | 1.63 | |
+| Reads/s at depth 128 | 73,100 | 71,400 | 0.98 | 1.22 |
+| Filling a volume, MiB/s | 953 | 691 | 0.73 | 0.87 |
+| 1 MiB overwrites, MiB/s | 1,122 | 885 | 0.79 | 0.97 |
+| 1 MiB reads, MiB/s | 1,708 | 1,393 | 0.82 | 1.09 |
+| The same after random writes | 700 | 916 | 1.31 | 1.59 |
+| Mixed sizes at depth 1, requests/s | 1,657 | 1,911 | 1.15 | 1.86 |
+| Mixed sizes at depth 32, MiB/s | 398 | 415 | 1.04 | 1.16 |
+| On tmpfs at depth 128, requests per CPU-second: reads; writes | | | | 1.38; 0.98 |
+
+So most plain jobs remain behind 0.1.0. Intent records explain the writes at depth 1, and a third of the gap in large writes. The paired samples found no single cause for the rest, or for the reads.
+
 ## Other patterns
 
 One run of 1.2 s each on tmpfs, before these changes, looked for cliffs by the servers' CPU time per request. A plain 4 KiB request at depth 128 took 20 to 28 us.
