@@ -143,7 +143,8 @@ def test_store_that_is_moved_while_open_takes_no_write_and_returns(cluster):
     cluster.kill(buddy)
     moved.rename(store)
     cluster.start(buddy)
-    wait_until(lambda: cluster.get_servers()[buddy]["state"] == "up", "it registers")
+    # The full copy that its failure has started could finish within its hold-down.
+    wait_until(lambda: "replay" in cluster.get_volume("disk")["waiting_for"], "it may rejoin")
     cluster.run("budget", "set", "--server", "100MiB/s")
     assert_replayed(cluster, buddy)
 

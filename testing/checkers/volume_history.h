@@ -67,6 +67,9 @@ class VolumeHistory {
   uint64_t begin_attach() { return ++attach_event_count_; }
   uint64_t begin_request(const Request& request);
 
+  // It rises whenever an attach begins or succeeds.
+  uint64_t get_attach_event_count() const { return attach_event_count_; }
+
   // For a successful attach. Fences every attachment that was finished before it began.
   void finish_attach(uint64_t attachment);
   // These three return the first violation among the requests that can now be checked. `data` is

@@ -166,19 +166,22 @@ FaultRepair detach_writer(const FaultTarget& target) {
   if (volume == nullptr || !volume->has_started()) return {};
   Observations& observations = target.cluster.get_observations();
   Client& client = target.cluster.get_control_client();
-  const auto detach = [&observations, &client, id = volume->id,
-                       name = volume->name](const auto& result) {
+  const auto detach = [&observations, &client, id = volume->id, name = volume->name,
+                       event_count = observations.histories[volume->id].get_attach_event_count()](
+                          const auto& result) {
     const proto::Attachment* writer =
         result ? find_by_role(result->table(), proto::Attachment::WRITER) : nullptr;
     if (writer == nullptr) return;
-    // The history would take the successor for fenced too, although it becomes the writer.
-    if (find_by_role(result->table(), proto::Attachment::SUCCESSOR) != nullptr)
-      return client.change_attachments(name, make_detach(writer->name()), [](const auto&) {});
+    // The history would take a successor for fenced too, or a client that has just replaced
+    // `writer`.
+    const bool fences_all =
+        find_by_role(result->table(), proto::Attachment::SUCCESSOR) == nullptr &&
+        observations.histories[id].get_attach_event_count() == event_count;
     client.change_attachments(
         name, make_detach(writer->name()),
-        [&observations, id,
+        [&observations, id, fences_all,
          number = observations.histories[id].begin_attach()](const auto& detached) {
-          if (!detached) return;
+          if (!detached || !fences_all) return;
           ++observations.counters["client.detach_command"];
           observations.histories[id].finish_attach(number);
         });
