@@ -8,7 +8,7 @@ namespace buddy {
 
 // The rate of bulk bytes with which a volume has recently kept up. A client cannot see the other
 // users of a link, but a volume that is sometimes idle has a demand that fits, whereas a tenant
-// that keeps its queue full has none. See journal/bulk-window-starves-busy-volume.md.
+// that keeps its queue full has none. See journal/bugs/recovery/bulk-window-starves-busy-volume.md.
 class DemandEstimator {
  public:
   // No bulk request was outstanding for `duration`.

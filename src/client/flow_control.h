@@ -4,7 +4,7 @@
 // in network queues that it shares with other volumes. The servers' DiskScheduler shares the disks.
 //
 // The requests of an ordinary guest, which are small and few enough, yield only to an overload.
-// All others are bulk, and also yield to a short queue. See journal/client-window.md.
+// All others are bulk, and also yield to a short queue. See journal/decisions/client-window.md.
 
 #include "client/base_delay.h"
 #include "client/congestion_window.h"

@@ -11,7 +11,7 @@ namespace buddy {
 
 // Allocates large buffers from slabs of one transparent huge page. Such a buffer is physically
 // contiguous, so direct I/O pins one page and sends the device one segment, and reusing it causes
-// no page fault. Thread-safe. See journal/data-path.md.
+// no page fault. Thread-safe. See journal/decisions/data-path.md.
 class BufferPool {
  public:
   static constexpr size_t kUnitBytes = 64 * kKiB;

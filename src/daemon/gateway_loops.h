@@ -11,7 +11,7 @@ namespace buddy {
 // Runs a gateway's loop 0 on the main thread, and starts each other loop for its first connection,
 // or at once if it has state files: its sockets must listen, and its markers' processes may have
 // exited. Except for those of LoopGroup, the methods are for the main thread. See
-// journal/gateway-loops.md.
+// journal/decisions/gateway-loops.md.
 class GatewayLoops final : public LoopGroup {
  public:
   static constexpr size_t kLoopCount = 8;

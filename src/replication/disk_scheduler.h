@@ -4,7 +4,7 @@
 //
 // The store and the device serve in arrival order, so the scheduler gives them only as much as
 // keeps their latency near that of an unloaded disk. The rest waits with its volume. A volume that
-// uses less than its share never waits. See journal/overload.md.
+// uses less than its share never waits. See journal/decisions/overload.md.
 
 #include <algorithm>
 #include <array>

@@ -75,7 +75,7 @@ TEST_F(HealSimulationTest, MeetsEveryGoalOnASlowZoneLinkOnlyWithFeedback) {
   EXPECT_GE(measure_p99_over_goal(Fault::kContinuedOutage), 3);
 }
 
-// See journal/bulk-window-starves-busy-volume.md for this test and the next.
+// See journal/bugs/recovery/bulk-window-starves-busy-volume.md for this test and the next.
 TEST_F(HealSimulationTest, MixedSizesKeepTheStallBoundOnABusyZoneLink) {
   report = run_simulation({.utilization = 0.7,
                            .has_mixed_sizes = true,

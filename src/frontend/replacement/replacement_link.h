@@ -1,7 +1,7 @@
 #pragma once
 
 // A gateway's new process takes over the connections of the old one, each loop from the loop with
-// the same index. See docs/upgrades.md and journal/gateway-replacement.md.
+// the same index. See docs/upgrades.md and journal/decisions/gateway-replacement.md.
 //
 // - Only one process has the listeners and the state files, and it decides every open.
 // - Only one process serves a ConnectionGroup. The successor opens no export of a volume before it

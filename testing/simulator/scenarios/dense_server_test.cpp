@@ -1,4 +1,4 @@
-// The work that a fault and its heal cause on servers with many copies. See journal/heal-cost.md.
+// The work that a fault and its heal cause on servers with many copies. See journal/decisions/heal-cost.md.
 
 #include <gmock/gmock.h>
 

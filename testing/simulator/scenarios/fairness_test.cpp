@@ -1,5 +1,5 @@
 // A tenant offers more than the disks or the links can carry, beside quiet volumes. Each test
-// prints its figures. See journal/client-window.md.
+// prints its figures. See journal/decisions/client-window.md.
 
 #include <iostream>
 

@@ -1,5 +1,5 @@
 // Counts, in simulated time, the steps for which a planned operation stops a volume's writes. See
-// journal/planned-handover.md.
+// journal/decisions/planned-handover.md.
 
 #include "rpc/peer_messages.h"
 #include "simulator/scenarios/scenario_fixture.h"

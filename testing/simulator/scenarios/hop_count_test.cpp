@@ -1,4 +1,4 @@
-// Counts, in simulated time, how often a request crosses between zones. See journal/hops.md.
+// Counts, in simulated time, how often a request crosses between zones. See journal/decisions/hops.md.
 
 #include "simulator/scenarios/scenario_fixture.h"
 

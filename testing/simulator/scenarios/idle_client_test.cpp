@@ -1,4 +1,4 @@
-// Faults that begin while a client sends nothing. See journal/idle-connections.md.
+// Faults that begin while a client sends nothing. See journal/decisions/idle-connections.md.
 
 #include "rpc/client_messages.h"
 #include "simulator/scenarios/scenario_fixture.h"

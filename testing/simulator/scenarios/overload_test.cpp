@@ -1,4 +1,4 @@
-// Load above the capacity of the network or the disks. See journal/overload.md.
+// Load above the capacity of the network or the disks. See journal/decisions/overload.md.
 
 #include "rpc/peer_messages.h"
 #include "simulator/scenarios/scenario_fixture.h"

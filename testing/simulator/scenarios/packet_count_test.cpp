@@ -1,4 +1,4 @@
-// Counts the packets that serve no request. See journal/packet-census.md.
+// Counts the packets that serve no request. See journal/decisions/packet-census.md.
 
 #include <set>
 

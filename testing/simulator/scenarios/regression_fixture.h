@@ -5,7 +5,7 @@
 
 namespace buddy {
 
-// Bugs that random schedules found. journal/simulator.md explains each.
+// Bugs that random schedules found. journal/decisions/simulator.md explains each.
 class RegressionTest : public ScenarioTest {
  protected:
   std::vector<DiskId> list_primary_partners() {

@@ -1,5 +1,5 @@
 // A steady load on lossy links, saturated links and backlogged disks. See
-// journal/queue-taken-for-lost-partner.md and journal/lost-segment-taken-for-lost-server.md.
+// journal/bugs/replication/queue-taken-for-lost-partner.md and journal/bugs/replication/lost-segment-taken-for-lost-server.md.
 
 #include "simulator/scenarios/stall_fixture.h"
 
@@ -101,7 +101,7 @@ TEST_P(StormTest, BacklogOnEveryDiskCausesNoReconfiguration) {
   EXPECT_EQ(count_configurations(), kVolumeCount);
 }
 
-// See journal/saturated-shared-disk.md.
+// See journal/bugs/replication/saturated-shared-disk.md.
 TEST_P(StormTest, BacklogClearsAfterEveryDiskAndTheLogTookSeconds) {
   const auto set_max_latency = [this](Duration latency) {
     cluster->get_log().set_conditions({.minimum_latency = latency / 8, .maximum_latency = latency});

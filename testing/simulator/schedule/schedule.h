@@ -28,7 +28,7 @@ struct ScheduleOptions {
   bool is_verbose = false;
   // Three times, keeps the current faults for longer than the stall bound and injects no others. It
   // finds long stalls far sooner, but has fewer faults per CPU second, so use it after a change to
-  // the failover. See journal/simulator.md.
+  // the failover. See journal/decisions/simulator.md.
   bool holds_faults = false;
   // Ends every schedule with a restore of the control plane, instead of only some.
   bool always_restores = false;
