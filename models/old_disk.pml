@@ -11,9 +11,9 @@
  * Heartbeats record no position, which is the worst case. A tail has at most one entry. Except for a
  * primary's append, a change is durable at once: acknowledgement.pml covers the syncs.
  *
- * RESTART_PROOF adds the rejected design of journal/decisions/restart-proofs.md, and each PROOF_ option one of
- * the repairs that it would need. With all of them, it stands for a false vouch that loses a
- * committed write, but no acknowledged one.
+ * RESTART_PROOF adds the rejected design of journal/decisions/restart-proofs.md, and each PROOF_
+ * option one of the repairs that it would need. With all of them, it stands for a false vouch that
+ * loses a committed write, but no acknowledged one.
  */
 
 #ifndef FAULTY_DISK

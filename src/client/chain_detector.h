@@ -9,7 +9,8 @@ namespace buddy {
 
 // Decides whether the event loops on a volume's path poll. That takes a core each and saves their
 // wake-ups, so it pays only for a chain: a guest that sends its next small request as soon as one
-// has finished. In a deep queue, the loops have work anyway. See journal/decisions/request-costs.md.
+// has finished. In a deep queue, the loops have work anyway. See
+// journal/decisions/request-costs.md.
 class ChainDetector {
  public:
   // `outstanding_count` excludes this request. Returns whether it belongs to a chain.

@@ -28,7 +28,8 @@ struct BackgroundLimits {
 // may be a fraction of a request, since thousands of streams share a zone link; requests are then
 // several round trips apart. The rate is the window over the latest delay, so it falls as soon as a
 // queue forms. The window itself seeks the size at which half of the delays exceed the target. A
-// higher quantile would mostly measure the foreground's own bursts (journal/decisions/recopy-feedback.md).
+// higher quantile would mostly measure the foreground's own bursts
+// (journal/decisions/recopy-feedback.md).
 class BackgroundWindow {
  public:
   // The rate that every stream keeps whatever the delay, if one block per round trip allows it.

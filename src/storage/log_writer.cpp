@@ -9,7 +9,8 @@ namespace {
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
 // Or while one with this many data blocks is. A later batch counts as durable only after that one,
-// so its early start would gain little, and add two durable writes. See journal/decisions/request-costs.md.
+// so its early start would gain little, and add two durable writes. See
+// journal/decisions/request-costs.md.
 constexpr size_t kMinLargeBatchBlocks = 16;
 constexpr size_t kMaxWrites = kIntentLocations.size();
 // A header, a data block and a trailer. A batch without data is padded to this size, so that its

@@ -4,7 +4,8 @@
 //
 // A flow's floor finishes its backlog by the deadline. The flows that rebuild a lost copy also get,
 // on each link, the rate of the busiest volume behind it, so that no tenant can starve them. A
-// floor overrides only the latency feedback, never the lease. See journal/decisions/heal-deadline.md.
+// floor overrides only the latency feedback, never the lease. See
+// journal/decisions/heal-deadline.md.
 
 #include <array>
 #include <map>

@@ -1,4 +1,5 @@
-// The work that a fault and its heal cause on servers with many copies. See journal/decisions/heal-cost.md.
+// The work that a fault and its heal cause on servers with many copies. See
+// journal/decisions/heal-cost.md.
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,5 @@
-// Counts, in simulated time, how often a request crosses between zones. See journal/decisions/hops.md.
+// Counts, in simulated time, how often a request crosses between zones. See
+// journal/decisions/hops.md.
 
 #include "simulator/scenarios/scenario_fixture.h"
 

@@ -1,5 +1,6 @@
 // A steady load on lossy links, saturated links and backlogged disks. See
-// journal/bugs/replication/queue-taken-for-lost-partner.md and journal/bugs/replication/lost-segment-taken-for-lost-server.md.
+// journal/bugs/replication/queue-taken-for-lost-partner.md and
+// journal/bugs/replication/lost-segment-taken-for-lost-server.md.
 
 #include "simulator/scenarios/stall_fixture.h"
 
