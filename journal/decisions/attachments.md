@@ -66,7 +66,7 @@ Adding `unlock` gave three counterexamples.
 bugs. Of the other seven, three only refuse a client, and four need what it lacks: a duplicated command, two guests with one token,
 a destination without a permit, or a rejected reconnect followed by another writer. A scenario test detects each of the 20.
 
-## What an independent tester found
+## What independent testing found
 
 These lay outside the model, in what I had taken for plumbing.
 

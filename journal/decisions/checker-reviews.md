@@ -25,7 +25,7 @@ old version of the test was run on the new code.
 | Durability (`203464d`): no redundancy check for a volume that discarded a diverged copy while a damaged disk was its primary | Weaker: it applies exactly when an intact copy has been discarded in favour of a suspect disk, so only a later read can show a loss. It is needed, because the checker cannot read that disk. The rule itself was therefore tried on real processes. Clients' writes survived (`roll_back_member_without_partner`), but [a rollback did not](independent-guest-check.md#what-trying-variations-found) |
 | `StallChecker` (`203464d`): a restarted member whose client can prove its log must serve | Stricter |
 | `StallChecker` (`9eb774e`): a directive is excused for 300 ms after a member has become complete within its epoch | As strict. The leader cannot know sooner, and a resulting stall still counts against the bound |
-| `SimulatedClient` (`6f7da7b`): a remote guest's attach to a deleted volume's name may be refused for any cause | The reviewer's own change, for seed 2757, which a second reviewer accepted. The gateway documents this refusal. The old rule matched one of its causes, but also excused failed requests; the new one excuses only attaches |
+| `SimulatedClient` (`6f7da7b`): a remote guest's attach to a deleted volume's name may be refused for any cause | The reviewing model's own change, for seed 2757, which a second reviewing model accepted. The gateway documents this refusal. The old rule matched one of its causes, but also excused failed requests; the new one excuses only attaches |
 
 ## What the audit of 0.2.0 found weaker
 
@@ -64,7 +64,7 @@ each of its copies has rejoined, and its partner's disk may then be lost.
 
 ## Review of the changes since 0.2.0
 
-A reviewer who wrote none of them compared each rule with `4b5aa8b`. These accept something that it rejected.
+A reviewing model that wrote none of them compared each rule with `4b5aa8b`. These accept something that it rejected.
 
 | rule | verdict |
 | --- | --- |

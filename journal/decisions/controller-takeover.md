@@ -152,7 +152,7 @@ only the counts are comparable.
 - Threads and shards were not built. What remains is spread evenly: a third for applying commits and sending
   views, a quarter for grants, and the rest for packets.
 
-On an idle 32-core sandbox, 13 runs at once, with real heartbeats and the cut 64 s after creation, the p99 stall was
+On an idle 32-core virtual machine, 13 runs at once, with real heartbeats and the cut 64 s after creation, the p99 stall was
 2.15 to 2.30 s at 10,000 servers, and at 2,000 servers 0.60 to 0.65 s, or 0.82 to 1.01 s with the leader in the
 zone. The earlier 5.8 s came from a saturated machine and was not repeated there, so part of the gain is the machine's.
 

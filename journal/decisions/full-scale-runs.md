@@ -67,7 +67,7 @@ allowance a machine is throttled, and its latency rises steeply.
 
 892 cores were available for the full run. tmpfs and fewer reads would have made it easier, but it was
 the repeat of a failed test, so it kept ext4 and 25% reads. The volumes grew from 512 KiB to 1 MiB,
-because 128 outstanding requests on 128 blocks stall a hot volume by their overlaps alone. A reviewer
+because 128 outstanding requests on 128 blocks stall a hot volume by their overlaps alone. A reviewing model
 found that as strict for the data verdicts, but easier for stalls, so the two full-load runs' stalls are
 not comparable. Neither size makes a full copy much longer than the outage: 48% of the affected bytes changed.
 

@@ -26,7 +26,7 @@ Three single runs on a noisier host gave 106-118 us without the disk, and 296-42
 Writing 4 KiB instead of 8 gained nothing, so the header block costs only bytes. The best of all runs with the disk
 had 174 us, and the best p99 was 0.66 ms.
 
-So the goals of 200 us, 0.41 ms and 0.66 ms are at or below this machine's floor. A write needs six wake-ups and two
+So the goals of 200 us, 0.41 ms and 0.66 ms are at or below the test machine's floor. A write needs six wake-ups and two
 notifications of the virtual disk, all with cold caches. The kernel's workers use another 140 us for the flushes,
 because the disk has no FUA.
 

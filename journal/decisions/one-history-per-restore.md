@@ -1,6 +1,6 @@
 # A restore continues one history
 
-**Problem.** Testers found four faults in repeated restores:
+**Problem.** Testing models found four faults in repeated restores:
 
 1. A proposer aborted, because its view named a placeholder in place of its candidate.
 2. A second restore admitted an old disk in 3 of 6 runs.

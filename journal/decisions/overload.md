@@ -222,5 +222,5 @@ compared `939eee5` with `6621196`. They give the light volume's p99 over NBD in 
 That was a regression. Probably the processors' queues empty so often that the window reached 8 MiB. Above
 768 KiB it now also needs a low mean latency.
 With that, a second series gave 4.8, 4.2, 3.9 and 10.0 ms against 3.1, 4.5, 3.7 and 7.4, at about the old rates.
-So a bulk transfer beside a light volume still loses about 40% on this machine, where the servers share one disk
+So a bulk transfer beside a light volume still loses about 40% on the test machine, where the servers share one disk
 and their loops serve in arrival order. Priorities inside the loops and channels were not tried.

@@ -323,7 +323,7 @@ snapshots. No leader writes one; it is now refused.
 
 ## A budget verdict that could not fail
 
-The independent check used budgets of 3, 5 and 6 MiB/s, and reported 65-86% use. A reviewer raised the
+The independent check used budgets of 3, 5 and 6 MiB/s, and reported 65-86% use. A reviewing model raised the
 cluster's budgets a thousandfold, and the verdict still passed at 75%: the volumes were too small to reach
 the limits in 10 s. At 1, 1.5 and 2 MiB/s, those unpaced counters would be at 150-225%, and paced runs
 measure 94%.

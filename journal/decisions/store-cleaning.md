@@ -34,7 +34,7 @@ Greedy cleaning of uniform writes moves about 1.1 blocks per write at 1.5 times 
 | Always 1.5 times (`8422a00`) | 51,000-66,000 | 2.4-2.5 | 3,090 |
 | **1.5 times, plus what is written above 64 MiB/s** | 141,000-161,000 | 1.35 | 5,090, and back to 1.5 times afterwards |
 
-The strict limit also cut sequential overwrites of a fragmented volume from 2,400 to 550-770 MiB/s. The brief's
+The strict limit also cut sequential overwrites of a fragmented volume from 2,400 to 550-770 MiB/s. The target
 server writes 1.6 MiB/s, so it never uses the allowance. The first version forgot the allowance at a restart, and
 returned it during heavy reads. Sequential writes then ran at 210-380 MiB/s, and random reads lost 15%. Both
 rules were changed, and not measured again on a quiet machine.

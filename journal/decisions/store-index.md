@@ -6,7 +6,7 @@ counts mean much.
 
 ## Problem
 
-The brief's server holds 41 TB, which is 10^10 blocks and 160 GB of index. With uniform writes, every
+A server of the target fleet holds 41 TB, which is 10^10 blocks and 160 GB of index. With uniform writes, every
 write there dirties its own radix leaf and nearly its own parent: two reads and four page writes, as each
 page is stored twice. That gave 3,600 writes/s, and three device reads per cold read. Snapshots also
 need several versions per block, and a leaf has one slot.

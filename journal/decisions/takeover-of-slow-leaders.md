@@ -30,7 +30,7 @@ for the stall bound. Above 0.54 s of processor time for one append, the back-off
 
 ## Pauses above 1.2 s
 
-A tester paused each new leader for 2.5 s, and a write waited 19 s, until the pauses ended. It depends on the phase: the leaders depose each other
+A testing model paused each new leader for 2.5 s, and a write waited 19 s, until the pauses ended. It depends on the phase: the leaders depose each other
 once three successive takeovers span more than the timeout. Three changes:
 
 - A record that is applied within 50 ms of a takeover no longer resets the count. It was in flight when the leader paused.

@@ -11,7 +11,7 @@ At first, a destination that kept the tag counted as a moved source too, so the 
 (`test_second_permit_survives_the_first_write_of_the_first_destination`). And a new primary did not await the moved guest before it admitted
 its tag again (`test_second_guest_with_the_tag_cannot_write_after_a_failover`).
 
-The same tester then found two more ways to take the volume:
+The same testing model then found two more ways to take the volume:
 
 | symptom | cause | fix | test |
 | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ owner's tag is the source if the holder is disconnected and another standby exis
 made the guess wrong for a destination that keeps the tag. The permit then survived, and a third VM fenced the migrated guest
 (`test_nbd_kept_tags.py`). That is worse, so `test_standby_survives_a_move_of_the_holder` is an expected failure again.
 
-The first version covered only tags. That tester's random model of the one-writer rule then showed the same loss three times in 125 runs,
+The first version covered only tags. That testing model's random model of the one-writer rule then showed the same loss three times in 125 runs,
 for untagged processes that had moved or whose session file was deleted. The session now stores that it continues the last writer, in a
 byte that was zero. The model also showed a moved tag that was refused just after a failover, probably because the new primary did not
 know yet that the holder was idle. Such a request now waits (`AttachFenceTest.OwnerWaitsUntilANewPrimaryKnowsThatItsHolderIsIdle`).

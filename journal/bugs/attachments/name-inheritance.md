@@ -3,7 +3,7 @@
 ## Problem
 
 A guest opened `disk` by its bare name, and the volume was deleted with `--force` and created again. The guest then reconnected
-through a gateway that had no marker of it, and wrote to the new volume. A tester showed that with real QEMU. Markers are local to a
+through a gateway that had no marker of it, and wrote to the new volume. A testing model showed that with real QEMU. Markers are local to a
 gateway, and the table that fenced the guest was deleted with its volume. Release 0.3.0 had caught the case, so stating it as an
 assumption was a regression.
 

@@ -9,7 +9,7 @@ directories. The servers and gateways of one host had the same mistake: each too
 changes a file. An explicit name is always accepted. Keeping the old name automatically was rejected on paper, because
 the same topology would then give other names with a new `--output`, as in a key replacement.
 
-A second tester found that the check missed entries whose directories follow the name, such as `/ssd/{name}` and `/hdd/{name}`, because it
+A second testing model found that the check missed entries whose directories follow the name, such as `/ssd/{name}` and `/hdd/{name}`, because it
 compared only the expansion with the new name. It now expands the pattern with each previous name too.
 
 Entries of one host without their own name, port, data directory or socket cannot be told apart.

@@ -14,7 +14,7 @@ With it 3 do, and 2 did before the fix. One of the three is a seed of the test, 
 the slow member got the first grant, and its attempt timed out. That test now counts that seed's miss as a
 known failure.
 
-A later tester showed that the padded first ping of a new connection still counted as an echo, when dropped read replies
+A later testing model showed that the padded first ping of a new connection still counted as an echo, when dropped read replies
 made the gateway reconnect. It no longer does.
 
 **Test.** `PartialPartitionTest.PrimaryThatSendsNoLargePacketsLeavesTheFailoverToItsBuddy` and

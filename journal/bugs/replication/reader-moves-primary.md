@@ -1,6 +1,6 @@
 # A reader moved the primary away from the guest
 
-**Found by** the model that tested the reports of earlier rounds. The guest reached only the primary, and a snapshot's
+**Found by** the model that tested earlier bug reports. The guest reached only the primary, and a snapshot's
 reader only the buddy. The roles swapped several times per second, and a write that took 1.4 s on the guest's link
 never finished.
 

@@ -15,7 +15,7 @@ In the three runs that were traced, the takeover began 3.0 to 4.1 s after the fi
 
 **Cost.** A failover for a reader takes one more round trip.
 
-**Wrong guesses.** The tester guessed that the holder's small frames counted as `ClientPath::kActive`. A scenario for that
+**Wrong guesses.** The testing model guessed that the holder's small frames counted as `ClientPath::kActive`. A scenario for that
 passed without a fix, as did one in which a refused holder's complaint reaches the impaired member. A log line in
 `delay_report` then showed the reader.
 

@@ -9,7 +9,7 @@
 needs its own store or `--lost`, also if it really is new.
 
 **Failed attempt.** The first version also refused the store that replaces a quarantined one. The second kept
-the mark only in the log, so the same tester defeated it by repeating the restore. The store now keeps it too
+the mark only in the log, so the same testing model defeated it by repeating the restore. The store now keeps it too
 (`test_repeated_restore_waits_for_the_store_of_an_added_server`).
 
 **Test.** `test_added_server_without_its_store_does_not_satisfy_the_inventory`, which failed without the fix.
