@@ -37,7 +37,7 @@ class GeneratedClient:
         self.process = process
         self.used_operations = set()
 
-    def call_twice(self, operation_id, body=None, **parameters):
+    def get_two_replies(self, operation_id, body=None, **parameters):
         self.used_operations.add(operation_id)
         replies = []
         for _ in range(2):
@@ -46,6 +46,10 @@ class GeneratedClient:
             assert status in (200, 201, 204), (operation_id, status, reply)
             validate_response(method, path, status, reply)
             replies.append(reply or {})
+        return replies
+
+    def call_twice(self, operation_id, body=None, **parameters):
+        replies = self.get_two_replies(operation_id, body, **parameters)
         for key in ("id", "uri", "socket"):
             assert replies[0].get(key) == replies[1].get(key)
         return replies[1]
@@ -66,10 +70,6 @@ def test_generated_client_covers_the_life_of_a_vm(cluster, exit_stack):
         call("delete_attachment", volume=volume["name"], attachment=attachment["name"],
              id=attachment["id"])
 
-    def take_snapshot(volume):
-        return call("create_snapshot", {"volume_id": volume["id"]}, volume=volume["name"],
-                    snapshot="s")
-
     def clone(snapshot, name, **fields):
         return call("create_volume", {"source": {"volume": snapshot["volume"], "snapshot": "s",
                                                  "snapshot_id": snapshot["id"]}, **fields},
@@ -79,9 +79,9 @@ def test_generated_client_covers_the_life_of_a_vm(cluster, exit_stack):
     assert call("get_status")["servers"]["up_server_count"] == 6
     image = call("create_volume", {"size_bytes": MIB}, volume="image")
     cluster.write_volume("image", SECTOR)
-    snapshots = [take_snapshot(image)]
+    template = call("create_snapshot", {"volume_id": image["id"]}, volume="image", snapshot="s")
     labels = {"vm": "web"}
-    disks = [clone(snapshots[0], "root", size_bytes=2 * MIB, labels=labels),
+    disks = [clone(template, "root", size_bytes=2 * MIB, labels=labels),
              call("create_volume", {"size_bytes": MIB, "labels": labels}, volume="data")]
     assert len(call("list_volumes", label=["vm=web"])["volumes"]) == 2
 
@@ -97,8 +97,14 @@ def test_generated_client_covers_the_life_of_a_vm(cluster, exit_stack):
         call("update_volume", {"size_bytes": 4 * MIB, "limits": {"max_bytes_per_second": 9 * MIB}},
              volume=disk["name"], id=disk["id"])
         assert call("get_volume", volume=disk["name"])["size_bytes"] == 4 * MIB
-        snapshots.append(take_snapshot(disk))
-        assert call("get_snapshot", volume=disk["name"], snapshot="s") == snapshots[-1]
+
+    group, repeated_group = client.get_two_replies("create_snapshot_group", {"snapshots": [
+        {"volume": disk["name"], "volume_id": disk["id"], "name": "s"} for disk in disks]})
+    assert group == repeated_group
+    snapshots = group["snapshots"]
+    assert snapshots[0]["group_id"] == snapshots[1]["group_id"] != template["group_id"]
+    assert snapshots == [call("get_snapshot", volume=name, snapshot="s") for name in DISK_NAMES]
+    for destination in destinations:
         write_sector(destination["uri"], 512)
 
     # The VM's host fails. It restarts on the other one, and a second VM starts from its snapshots.
@@ -106,11 +112,20 @@ def test_generated_client_covers_the_life_of_a_vm(cluster, exit_stack):
                 for disk, destination in zip(disks, destinations)]
     assert [read_sectors(restart["uri"]) for restart in restarts] == [[True, True]] * 2
     assert not any(try_connect(destination["uri"]) for destination in destinations)
-    copies = [clone(snapshot, f"{snapshot['volume']}-copy") for snapshot in snapshots[1:]]
+    copies = [clone(snapshot, f"{snapshot['volume']}-copy") for snapshot in snapshots]
     assert [read_sectors(cluster.get_uri(f"{copy['name']}+ro")) for copy in copies] == [
         [True, False]] * 2
 
+    # The second VM's host fails too. The fence ends its attachments, and no others.
+    copy_uris = [attach(copy, "start", "host-b")["uri"] for copy in copies]
+    assert all(map(try_connect, copy_uris))
+    fence, repeated_fence = client.get_two_replies("fence_gateway", gateway="host-b")
+    assert sorted(fence["fenced_volumes"]) == ["data-copy", "root-copy"]
+    assert repeated_fence == {"fenced_volumes": [], "remaining_volumes": [], "incomplete_cells": []}
+    assert not any(map(try_connect, copy_uris))
+
     for disk, restart in zip(disks, restarts):
+        write_sector(restart["uri"])
         detach(disk, restart)
         assert call("list_attachments", volume=disk["name"])["attachments"] == []
     for volume in copies + disks + [image]:
