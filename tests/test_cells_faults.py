@@ -15,6 +15,7 @@ from raw_nbd import COMMAND_READ, RawClient
 from verified_load import VerifiedLoad
 
 STALL_BOUND_SECONDS = 5
+LEADERSHIP_TIMEOUT_SECONDS = 1
 
 
 @pytest.fixture
@@ -37,6 +38,7 @@ def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action, role):
         "cell", "list")), "the cells have reported their volumes")
     with VerifiedLoad(cluster, [silent_name]), VerifiedLoad(cluster, [other_name]) as load:
         getattr(cluster, action)(*control_names)
+        lease_end_time = time.monotonic() + LEADERSHIP_TIMEOUT_SECONDS
         primary = cluster.get_volume(other_name)["primary"]
         cluster.kill(primary)
         load.wait_for_progress()
@@ -52,6 +54,8 @@ def test_silent_cell_delays_no_other_cell(cluster, silent_cell, action, role):
                                             GATEWAY_NAME, "--transport=vhost-user")["socket"])
         assert socket_path.is_socket()
 
+        # A leader without etcd answers until the lease from its last append expires.
+        time.sleep(max(lease_end_time - time.monotonic(), 0))
         start_time = time.monotonic()
         status = cluster.get_status()
         assert time.monotonic() - start_time < 10
