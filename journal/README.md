@@ -24,6 +24,7 @@ describes the present.
 - [The cluster version](decisions/cluster-version.md)
 - [The controller's state holds only durable records](decisions/controller-state.md)
 - [When a standby takes over](decisions/controller-takeover.md)
+- [Costs of the safety fixes in 0.3.0](decisions/costs-of-safety-fixes.md)
 - [Keeping damage local](decisions/damage-stays-local.md)
 - [Data path: roofline and tuning](decisions/data-path.md)
 - [Design review](decisions/design-review.md)
