@@ -129,7 +129,13 @@ def report_run(arguments: argparse.Namespace) -> bool:
         for event, directory in (("none", arguments.fault_free), ("outage", arguments.outage))
         if directory
     }
-    return print_report(read_records(arguments.directories), references, arguments.timeline)
+    run = read_records(arguments.directories)
+    is_passed = print_report(run, references, arguments.timeline)
+    if arguments.picture:
+        from .picture import draw_picture  # Only the picture needs matplotlib.
+
+        draw_picture(run, references, arguments.picture)
+    return is_passed
 
 
 def add_plan_arguments(add: Callable[..., object]) -> None:
@@ -171,11 +177,11 @@ def create_parser() -> argparse.ArgumentParser:
     add = add_command("prepare", prepare_deployment, "write a directory for all hosts").add_argument
     add("deployment", type=Path, help="a new directory")
     add("--bundle", type=Path, default="bundle", help="the output of scripts/bundle")
-    add("--controllers", nargs=3, required=True, metavar="HOST")
+    add("--controllers", nargs="+", required=True, metavar="HOST")
     add("--servers", nargs="+", required=True, metavar="HOST")
     add("--clients", nargs="+", required=True, metavar="HOST")
     add("--servers-per-host", type=int, default=17, help="server processes")
-    add("--cells", type=int, default=1, help="each control host runs a controller for all")
+    add("--cells", type=int, default=1, help="divided among a zone's control hosts")
     add("--data-directory", type=Path, default="/var/tmp/buddy-reference", help="on each host")
 
     add = add_command("estimate", estimate_run, "print the disk space for a run").add_argument
@@ -208,6 +214,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--outage", type=Path, help="the records of the same load with --event outage")
     add("--max-pause-ms", type=float, default=100, help="a host with a longer pause has stalled")
     add("--timeline", action="store_true", help="also print every 10 s")
+    add("--picture", type=Path, help="also draw the verdicts and timelines into this PNG file")
     return parser
 
 

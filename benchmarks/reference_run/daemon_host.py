@@ -12,7 +12,6 @@ from buddy_drill.topology import Process
 
 from .host import HostRun
 from .leaders import ControlProbe, LeaderMover
-from .plan import ZONES
 from .probes import EchoServer
 
 # The daemons run at least this much longer than the load, for its last requests.
@@ -34,7 +33,9 @@ class DaemonHostRun(HostRun):
         threading.Thread(target=echo_server.serve_forever, daemon=True).start()
         if self._host in self._hosts.controllers:
             for cell in range(self._deployment.count_cells()):
-                self._start_leader_mover(directory, cell)
+                for zone, host in self._hosts.map_control_hosts(cell).items():
+                    if host == self._host:
+                        self._start_leader_mover(directory, cell, zone)
         else:
             self._start_link_sampler()
         self._plan.sleep_until(self._plan.duration + SHUTDOWN_DELAY_SECONDS)
@@ -42,8 +43,7 @@ class DaemonHostRun(HostRun):
         while echo_server.connections and self._plan.get_elapsed_seconds() < deadline:
             time.sleep(SAMPLE_SECONDS)
 
-    def _start_leader_mover(self, directory: Path, cell: int) -> None:
-        zone = ZONES[self._hosts.controllers.index(self._host)]
+    def _start_leader_mover(self, directory: Path, cell: int, zone: str) -> None:
         name = self._deployment.map_control_processes("controller", cell)[zone]["name"]
         config_path = directory / f"controller/{name}.toml"
         probe = ControlProbe(self._deployment, cell, directory / "tls")

@@ -113,7 +113,7 @@ def find_paused_volumes(run: RunRecords) -> set[str]:
     """Returns the volumes that a pause, alone or with the cut, took out of the bound's conditions.
 
     Their client paused, or one member was unreachable together with the other or with a majority
-    of the control hosts.
+    of some cell's control hosts.
     """
     absences = {
         host: run.list_long_pauses(host, MAX_LINK_DELAY_SECONDS) for host in run.hosts.list_all()
@@ -123,7 +123,10 @@ def find_paused_volumes(run: RunRecords) -> set[str]:
             absences[host].append(cut_period)
     control_absences = [
         interval
-        for first, second in combinations(run.hosts.controllers, CONTROL_MAJORITY)
+        for cell in range(run.cell_count)
+        for first, second in combinations(
+            run.hosts.map_control_hosts(cell).values(), CONTROL_MAJORITY
+        )
         for interval in intersect_intervals(absences[first], absences[second])
     ]
     return {

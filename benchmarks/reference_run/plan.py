@@ -23,6 +23,12 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(unix_time - time.time(), 0))
 
 
+def select_zone(hosts: list[str], zone: str) -> list[str]:
+    """Returns the zone's third of the hosts."""
+    index, count = ZONES.index(zone), len(hosts) // len(ZONES)
+    return hosts[index * count:(index + 1) * count]
+
+
 @dataclass(frozen=True)
 class Hosts:
     controllers: list[str]
@@ -30,9 +36,12 @@ class Hosts:
     clients: list[str]
 
     def list_zone(self, zone: str) -> list[str]:
-        """Returns the zone's controller host, and then its server hosts."""
-        index, count = ZONES.index(zone), len(self.servers) // len(ZONES)
-        return [self.controllers[index], *self.servers[index * count:(index + 1) * count]]
+        return select_zone(self.controllers, zone) + select_zone(self.servers, zone)
+
+    def map_control_hosts(self, cell: int) -> dict[str, str]:
+        """Returns the cell's control hosts by zone. A zone's hosts take the cells in turn."""
+        index = cell % (len(self.controllers) // len(ZONES))
+        return {zone: select_zone(self.controllers, zone)[index] for zone in ZONES}
 
     def list_all(self) -> list[str]:
         return self.controllers + self.servers + self.clients
@@ -110,14 +119,19 @@ def format_topology(
         '[defaults.server]\ncapacity = "12T"\nallow_overcommit = true',
     ]
     for zone in ZONES:
-        controller, *servers = hosts.list_zone(zone)
-        lines.append(f'[[controller]]\nhost = {json.dumps(controller)}\nzone = "{zone}"')
-        if cell_count > 1:
-            lines.append(f"cell_port = {FIRST_CELL_PORT}")
+        for host in select_zone(hosts.controllers, zone):
+            lines.append(f'[[controller]]\nhost = {json.dumps(host)}\nzone = "{zone}"')
+            if cell_count > 1:
+                cells = [
+                    cell
+                    for cell in range(cell_count)
+                    if hosts.map_control_hosts(cell)[zone] == host
+                ]
+                lines.append(f"cells = {cells}\ncell_port = {FIRST_CELL_PORT}")
         lines += [
             f'[[server]]\nhost = {json.dumps(host)}\nzone = "{zone}"\n'
             f'rack = "{hosts.get_rack(host)}"\ncount = {servers_per_host}'
-            for host in servers
+            for host in select_zone(hosts.servers, zone)
         ]
     for host in hosts.clients:
         address = f"unix:{data_directory / host / GATEWAY_SOCKET_NAME}"
@@ -133,10 +147,13 @@ def write_deployment(
     cell_count: int,
     data_directory: Path,
 ) -> None:
-    if len(hosts.servers) % len(ZONES) != 0:
-        raise DrillError(f"--servers names {len(hosts.servers)} hosts, expected a multiple of 3")
+    for option, names in (("--controllers", hosts.controllers), ("--servers", hosts.servers)):
+        if len(names) % len(ZONES) != 0:
+            raise DrillError(f"{option} names {len(names)} hosts, expected a multiple of 3")
     if not 1 <= cell_count <= (rack_count := len(hosts.servers) // len(ZONES)):
         raise DrillError(f"--cells is {cell_count}, expected 1 to a zone's {rack_count} hosts")
+    if (count := len(hosts.controllers)) > len(ZONES) * cell_count:
+        raise DrillError(f"--controllers names {count} hosts, expected at most 3 for each cell")
     if len(set(hosts.list_all())) < len(hosts.list_all()):
         raise DrillError("a host is named twice, expected one role per host")
     if not data_directory.is_absolute():

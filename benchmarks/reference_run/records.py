@@ -130,13 +130,14 @@ class RunRecords:
         return records.read_samples(f"roles-{cell}.jsonl") if records else []
 
     def count_cut_roles(self) -> Counter[str]:
-        """Counts the leaderships that the cut zone's control host had just before the event."""
+        """Counts the leaderships that the cut zone's control hosts had just before the event."""
         fault_time = self.plan.fault_time
         counts: Counter[str] = Counter()
         for cell in range(self.cell_count):
+            host = self.hosts.map_control_hosts(cell)[CUT_ZONE]
             samples = [
                 sample
-                for sample in self.read_role_samples(self.hosts.list_zone(CUT_ZONE)[0], cell)
+                for sample in self.read_role_samples(host, cell)
                 if fault_time - MAX_ROLE_AGE_SECONDS < sample["end_time"] <= fault_time
             ]
             counts.update(samples[-1]["roles"] if samples else [])

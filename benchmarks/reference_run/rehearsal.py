@@ -1,5 +1,6 @@
 """Runs all hosts of a small deployment on this machine, each in a network namespace."""
 
+import math
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from buddy_drill.network import create_hosts, create_router, get_launcher
 from .plan import Hosts, sleep_until, write_deployment
 
 MAX_CELL_COUNT = 40
+CELLS_PER_CONTROL_HOST = 4
 SETUP_SECONDS = 20
 SMALL_LOAD = [
     *("--volumes=90", "--volume-size=1G", "--working-set=4M", "--rate=600"),
@@ -28,8 +30,9 @@ def make_hosts(cell_count: int) -> Hosts:
     if not 1 <= cell_count <= MAX_CELL_COUNT:
         raise DrillError(f"--cells is {cell_count}, expected 1 to {MAX_CELL_COUNT}")
     racks = range(1, max(cell_count, 2) + 1)
+    numbers = range(1, math.ceil(cell_count / CELLS_PER_CONTROL_HOST) + 1)
     return Hosts(
-        controllers=["10.1.0.1", "10.2.0.1", "10.3.0.1"],
+        controllers=[f"10.{zone}.0.{number}" for zone in (1, 2, 3) for number in numbers],
         servers=[f"10.{zone}.{rack}.1" for zone in (1, 2, 3) for rack in racks],
         clients=["10.4.0.1", "10.4.0.2", "10.4.0.3"],
     )
