@@ -2,10 +2,11 @@
 
 import json
 import os
+import runpy
 import subprocess
 
 from format_fixture import SERVER_COUNT
-from harness import BUDDY, NEXT_BUDDY, REPOSITORY, Cluster, wait_until
+from harness import BUDDY, NEXT_BUDDY, REPOSITORY, Cluster, run_buddy, wait_until
 from upgrades import (FAST_RETURN, count_log_lines, list_stores, read_store_formats,
                       restart_cluster, rotate_keys_during_kills, upgrade_during_kills)
 from verified_load import start_client_programs
@@ -88,6 +89,17 @@ def test_script_restarts_every_process_when_it_is_ok_to_stop(create_cluster, scr
     for name, process in cluster.get_processes().items():
         assert process["pid"] not in (None, before[name]["pid"])
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+
+
+def test_script_finishes_a_zone_before_the_next(scratch_directory):
+    topology = scratch_directory / "topology.toml"
+    topology.write_text('[[controller]]\nhost = "control"\nzone = "a"\n' + "".join(
+        f'[[server]]\nhost = "store-{index}"\nzone = "{zone}"\nrack = "rack-{index}"\n'
+        for index, zone in enumerate("abcabc")))
+    run_buddy("init", topology, "--output", scratch_directory / "cluster")
+    list_groups = runpy.run_path(REPOSITORY / "packaging/buddy-rolling-restart")["list_groups"]
+    assert [group[0].host for group in list_groups(scratch_directory / "cluster", "server", "rack")
+            ] == [f"store-{index}" for index in (0, 3, 1, 4, 2, 5)]
 
 
 def test_commands_continue_after_a_stop_that_was_ok(create_cluster):
