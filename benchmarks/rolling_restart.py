@@ -64,7 +64,10 @@ def measure_restart(cluster: Cluster, load_seconds: float) -> None:
         waits_ms, disk_waits_ms = (
             ",".join(f"{list_waits_ms(step, entries)[-1]:.0f}" for step in steps)
             for entries in (requests, probe.result()))
-        print(f"{role} longest_ms={waits_ms} disk_longest_ms={disk_waits_ms}")
+        seconds = ",".join(f"{(step.end_nanoseconds - step.start_nanoseconds) / 1e9:.1f}"
+                           for step in steps)
+        print(f"{role} longest_ms={waits_ms} disk_longest_ms={disk_waits_ms} seconds={seconds}")
+    print(f"full_copy_bytes={cluster.query('status')['recopy']['full_copy_bytes']}")
 
 
 def main() -> None:
