@@ -224,3 +224,56 @@ That was a regression. Probably the processors' queues empty so often that the w
 With that, a second series gave 4.8, 4.2, 3.9 and 10.0 ms against 3.1, 4.5, 3.7 and 7.4, at about the old rates.
 So a bulk transfer beside a light volume still loses about 40% on the test machine, where the servers share one disk
 and their loops serve in arrival order. Priorities inside the loops and channels were not tried.
+
+## Figures at `346ea67e`
+
+The manual gave these until 0.4.0. They precede the intent records of 0.3.0. The goals for quiet volumes were no stall over 250 ms, no
+reconfiguration, and a p99 within twice the unloaded one or 5 ms more, while the tenant uses 90% of the capacity.
+
+### Separate machines
+
+Nine servers ran on three 4-vCPU virtual machines, and the clients on two more whose links were capped at
+400 Mbit/s. 300 quiet volumes sent 600 requests/s, beside a tenant with 16 writes of 256 KiB per volume. The ranges
+cover three runs of [`benchmarks/reference`](../../docs/reference-run.md) with `--event tenant --volumes 300 --rate 600
+--periods 15 20 15`. None had a reconfiguration.
+
+| tenant's volumes | unloaded p99, ms | p99, ms | longest stall, ms | use of the links |
+| --- | --- | --- | --- | --- |
+| 1 | 8-11 | **21-51** | 39-61 | 92% |
+| 40 | 9-10 | **41-45** | 51-86 | 100% |
+
+### Simulated
+
+In `simulator_test --gtest_filter='*FairnessTest*'`, 24 quiet volumes run beside a tenant that keeps its queues
+full. The table has the worst of three seeds, and misses are bold. No case has a reconfiguration.
+
+| bottleneck | tenant | unloaded p99, ms | p99, ms | longest stall, ms | use |
+| --- | --- | --- | --- | --- | --- |
+| A link of 50 MiB/s | 1 reader or writer | 1.0 | 4.1 | 8 | 98% |
+| A link of 250 MiB/s | 40 readers or writers | 0.9 | 5.4 | 15 | 98% |
+| A link of 12 MiB/s | 40 readers or writers | 1.3 | **47** | 211 | 95% |
+| A link of 100 MiB/s | 40 readers of 4 KiB | 1.0 | **375** | **496** | 98% |
+| Server links of 50 MiB/s | 40 writers | 1.1 | **6.3** | 32 | 94% |
+| The same | 40 readers | 1.1 | **20** | 51 | **64%** |
+| Disks of 50 MiB/s | 1 reader | 5.3 | 10 | 38 | 95% |
+| The same | 40 readers | 4.8 | **11** | 37 | 96% |
+| The same | 1 writer | 5.2 | **13** | 41 | **87%** |
+| The same | 40 writers | 5.1 | **32** | 67 | **86%** |
+| Disks of 3,000 operations/s | 1 or 40 readers | 1.4 | 3.9 | 38 | 96% |
+
+### One machine
+
+The [drills](../../docs/drills.md) in `scenarios/tenant/` have 600 quiet volumes on 30 servers. In single runs on an 8-vCPU
+virtual machine, their longest stall was 0.10 s with saturated links, 0.18 s with throttled reads, **0.44 s** with
+throttled writes, and 1.3 s at the cut of a zone whose load the other two cannot carry.
+
+Where the processors are the limit, the scheduling gains nothing. These are medians of three alternating runs
+of `benchmarks/run fairness neighbors --seconds 2 --size-gib 1`, on a 32-core virtual machine whose host was busy in
+half of the runs.
+
+| heavy load | light volume's p99 over NBD in 0.2.0, ms | at `346ea67e`, ms | heavy MiB/s in 0.2.0 | at `346ea67e` |
+| --- | --- | --- | --- | --- |
+| 1 MiB reads | 5.5 | 5.7 | 1,079 | 924 |
+| 1 MiB writes | 4.6 | 6.3 | 434 | 429 |
+| 4 KiB random writes | 4.1 | 5.2 | 223 | 188 |
+| Databases, bulk writers and a backup | 7.4 | 11.7 | 966 | 1,075 |
