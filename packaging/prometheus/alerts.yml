@@ -81,7 +81,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is slow (2), full (3) or failed (4): {{ $value }}."
+          summary: "The disk of {{ $labels.instance }} is slow (2), full (3), failed (4) or hung (5): {{ $value }}."
 
       - alert: BuddyServerSuspect
         expr: max by (cell, instance) (buddy_server_is_suspect) == 1
