@@ -57,6 +57,7 @@ describes the present.
 - [The cost of a lone write](decisions/lone-writes.md)
 - [Storms on links with short queues](decisions/lossy-links.md)
 - [Measurements of version 0.1.0](decisions/measurements-0.1.0.md)
+- [Speed figures from the development of 0.3.0](decisions/measurements-0.3.0.md)
 - [Scheduling index merges](decisions/merge-scheduling.md)
 - [The NBD gateway: memory, reconnects and a real guest](decisions/nbd-gateway.md)
 - [Making the schedules find the restart proof's defects](decisions/old-image-faults.md)

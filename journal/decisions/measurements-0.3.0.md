@@ -1,0 +1,51 @@
+# Speed figures from the development of 0.3.0
+
+These figures stood in docs/performance.md, and were measured between 0.2.0 and 0.3.0. The data path has changed since, so the
+manual no longer gives them. [measurements-0.1.0.md](measurements-0.1.0.md) has the earlier ones. Unless stated, the machine was an
+idle virtual one with 32 AMD EPYC cores and one virtual ext4 disk.
+
+## Large and fragmented stores
+
+From `7dc6edf0`, `86c07cbf` and `d0445398`.
+
+| measure | figure | result | goal |
+| --- | --- | --- | --- |
+| `store_benchmark --volume-size 1TiB --dense-index` | Random writes/s without the network | 149,000 | 20,000 |
+| | Their p99 at 4,000/s | 0.64 ms | 5 ms |
+| | Restart with 511 MiB of log; peak memory | 0.17 s; 80 MiB | 2 s |
+| `large_store_benchmark`, 41 TB on a modelled device, one run of 600 s with two crashes | Lowest writes/s of 20,000 over 10 s; highest latency, without the 0.8 s of a restart | 19,910; 164 ms | 16,000; 250 ms |
+| `StoreLoadTest` | Device reads per cold read | under 2.05 | 2 |
+| `fragments --size-gib 1` | 1 MiB reads, MiB/s: at once after a complete random overwrite; after 15 s of idleness | 484; 1,600 (1,436-1,809) | 488, the disk's limit; 1,570 |
+| `tail` | Write p99 at 30,000 requests/s on 300 thin volumes | 4.9 ms (4.4-4.9) | 5 ms |
+
+## With a fleet's connections
+
+From `5e5fb80d`. Three runs of `benchmarks/run connections` on tmpfs, while other work loaded the machine. Each of 24 servers has 150
+copies and about 150 connections, and the gateway has 30 volumes.
+
+| figure | result |
+| --- | --- |
+| TCP segments per second that an idle server receives | 112-114 |
+| Segments per write, at 190 writes/s per server | 5.1-5.5 |
+| Share of a core of an idle server | 0.60-0.63% |
+| Share of a core of an idle gateway | 0.13-0.15% |
+| Share of a core of an idle controller with 640 connections | 4.0-4.7% |
+
+## Snapshots
+
+From `9174de9d`. `python3 benchmarks/snapshots.py` uses the command and NBD on an idle virtual machine with 32 AMD EPYC cores and one
+ext4 disk. Each volume holds 1 GiB. The figures are the range of three runs.
+
+| measure | 1 GiB volume | 500 GiB volume |
+| --- | --- | --- |
+| `snapshot create` under 4,000 writes/s, median | 19-23 ms | 18-23 ms |
+| Longest write meanwhile; without snapshots | 4.2-5.8; 2.4-4.7 ms | 3.8-5.2; 4.9-5.5 ms |
+| `snapshot delete` | 17-19 ms | 15-20 ms |
+| From `volume clone` to the first write | 41-49 ms | 39-48 ms |
+| List the changes of 16,384 random writes; roll them back | 24-36 ms; 0.85 s | 36-45 ms; 0.72-0.78 s |
+| Read a snapshot after random writes | 950-1,150 MiB/s | 870-1,250 MiB/s |
+
+With 32 snapshots, random 4 KiB reads run at 0.94 to 1.07 times their rate without, and writes at 0.88 to 1.31 times.
+
+100 clones that are requested at once take at most 0.55 s each. Reading 16 MiB from each takes 4.0 s, during which the
+write p99 of another volume on the image's primary rises from 0.8-1.0 ms to 6.6-7.8 ms.
