@@ -13,6 +13,7 @@ import vhost_user
 from gateways import Gateway, get_gateway_name
 from guest_disks import VhostUserDisk
 from harness import BUDDY, KIB, MIB, wait_until
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_tool
 from qemu_monitor import QemuMonitor
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
@@ -76,18 +77,36 @@ def test_attach_at_a_stopped_gateway_fails_and_can_be_repeated(cluster, gateway)
         assert disk.write(0, b"a" * BLOCK)
 
 
-def test_gateway_without_self_attach_serves_its_sockets(cluster, disk, scratch_directory):
-    name, key_path = "host", scratch_directory / "host.key"
+def create_gateway_without_self_attach(cluster, directory):
+    name, key_path = "host", directory / "host.key"
     cluster.run("key", "create", name, "--role", "gateway", "--output", key_path)
     gateway = Gateway(cluster, name=name, socket_group_access=True)
     gateway.tables["cluster"]["key_file"] = str(key_path)
     gateway.change_settings()
-    with gateway, VhostUserDisk(gateway) as guest:
+    return gateway
+
+
+def test_gateway_without_self_attach_serves_its_sockets(cluster, disk, scratch_directory):
+    with (create_gateway_without_self_attach(cluster, scratch_directory) as gateway,
+          VhostUserDisk(gateway) as guest):
         assert stat.filemode(os.stat(guest.path).st_mode) == "srw-rw----"
         assert guest.write(0, b"a" * BLOCK)
         cluster.run("volume", "detach", "disk", "vm")
         wait_until(lambda: not os.path.exists(guest.path), "the socket is removed", 10)
         assert not guest.write(0, b"b" * BLOCK)
+
+
+@known_bug("a key without self-attach gets a refusal that the gateway retries until its next check")
+def test_fenced_guest_of_a_gateway_without_self_attach_gets_an_error(cluster, disk,
+                                                                     scratch_directory):
+    with (create_gateway_without_self_attach(cluster, scratch_directory) as gateway,
+          VhostUserDisk(gateway) as guest):
+        assert guest.write(0, b"a" * BLOCK)
+        cluster.run("volume", "fence", "--gateway", gateway.name)
+        request = guest.start_write(0, b"b" * BLOCK)
+        with check_known_bug():
+            assert guest.wait_for(request, 5)
+        assert guest.finish(request) is None
 
 
 def test_sockets_serve_the_volumes_of_several_cells(create_cluster):
