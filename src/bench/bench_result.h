@@ -83,7 +83,7 @@ struct BenchResult {
   bool is_correct() const;
 };
 
-// The result file. docs/drills.md describes its fields.
+// The result file. docs/bench.md describes its fields.
 std::string format_bench_json(const BenchResult& result);
 std::string format_bench_summary(const BenchResult& result);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The traffic model, fitted to published cloud block traces. docs/drills.md lists its parameters.
+// The traffic model, fitted to published cloud block traces. docs/bench.md lists its parameters.
 
 #include <cstdint>
 #include <random>
