@@ -1,6 +1,7 @@
 """Upgrades a local cluster and rotates its keys, while its servers and leaders are killed."""
 
 import concurrent.futures
+import itertools
 import os
 import random
 import struct
@@ -38,12 +39,22 @@ def restart_cluster(cluster, executable, *arguments):
                        "--executable", executable, *arguments, check=False)
 
 
+def get_leader(cluster, cell):
+    return cluster.run_json("status", "--cell", cell)["control"]["leader"]
+
+
+def choose_server(cluster, cell):
+    return random.choice([name for name, process in cluster.get_processes("server").items()
+                          if process["cell"] == cell])
+
+
 def kill_server_and_leader(cluster, delay_range_seconds=(1, 6)):
-    """They start again with the executable of `cluster`."""
-    for get_name in (lambda: cluster.get_status()["control"]["leader"],
-                     lambda: random.choice(list(cluster.get_processes("server")))):
+    """Kills both in each cell. They start again with the executable of `cluster`."""
+    cells = list({process["cell"] for process in cluster.get_processes("server").values()})
+    random.shuffle(cells)
+    for cell, get_name in itertools.product(cells, (get_leader, choose_server)):
         time.sleep(random.uniform(*delay_range_seconds))
-        name = get_name()
+        name = get_name(cluster, cell)
         cluster.kill(name)
         cluster.start(name)
 

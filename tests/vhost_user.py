@@ -33,10 +33,10 @@ def attach_socket(cluster, gateway_name, *options, name="vm", volume_name="disk"
                             gateway_name, "--transport", "vhost-user", *options)["socket"]
 
 
-def get_qemu_arguments(path, memory_kib, queue_count=1):
+def get_qemu_arguments(path, memory_kib, queue_count=1, reconnect_seconds=1):
     return ["-m", f"{memory_kib}K", "-machine", "memory-backend=memory",
             "-object", f"memory-backend-memfd,id=memory,size={memory_kib}K,share=on",
-            "-chardev", f"socket,id=disk,path={path},reconnect=1",
+            "-chardev", f"socket,id=disk,path={path},reconnect={reconnect_seconds}",
             "-device", f"vhost-user-blk-pci,chardev=disk,num-queues={queue_count}"]
 
 

@@ -8,7 +8,8 @@ for module in virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev vir
   insmod "/$module.ko"
 done
 cd /mnt/block/vda
-echo "serial=$(cat serial) queues=$(echo mq/*) cache=$(cat queue/write_cache)"
+serial=$(cat serial)
+echo "serial=$serial queues=$(echo mq/*) cache=$(cat queue/write_cache)"
 # These requests need no volume, so they overtake the others during a stall.
-(while sleep 0.1; do [ "$(cat serial)" = guest ] || echo "FAULT serial"; done) &
+(while sleep 0.1; do [ "$(cat serial)" = "$serial" ] || echo "FAULT serial"; done) &
 exec /block_workload

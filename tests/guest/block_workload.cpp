@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <cstdio>
 #include <ctime>
@@ -41,6 +42,7 @@ class Worker {
 
   void run() {
     for (uint64_t count = 0;; ++count) {
+      const auto start_time = std::chrono::steady_clock::now();
       const size_t block_count = 1 + random_() % kMaxRequestBlockCount;
       const size_t first_block = random_() % (kBlocksPerThread - block_count + 1);
       const std::span stamps = std::span(stamps_).subspan(first_block, block_count);
@@ -52,6 +54,7 @@ class Worker {
       } else {
         write_blocks(offset_bytes, stamps);
       }
+      longest_request_ = std::max(longest_request_, std::chrono::steady_clock::now() - start_time);
       report_progress(count);
     }
   }
@@ -100,8 +103,9 @@ class Worker {
   void report_progress(uint64_t request_count) {
     if (const time_t now = time(nullptr); report_time_ != now) {
       report_time_ = now;
-      printf("thread=%zu requests=%lu size_bytes=%ld\n", index_, request_count,
-             lseek(disk_, 0, SEEK_END));
+      printf("thread=%zu requests=%lu size_bytes=%ld longest_ms=%ld\n", index_, request_count,
+             lseek(disk_, 0, SEEK_END), longest_request_ / std::chrono::milliseconds(1));
+      longest_request_ = {};
     }
   }
 
@@ -114,6 +118,7 @@ class Worker {
   std::vector<ReadBuffer> buffers_ = std::vector<ReadBuffer>(kBufferCount);
   size_t read_count_ = 0;
   time_t report_time_ = 0;
+  std::chrono::steady_clock::duration longest_request_{};  // Since report_time_.
 };
 
 }  // namespace

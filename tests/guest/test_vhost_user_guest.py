@@ -2,22 +2,19 @@
 
 import itertools
 import random
-import re
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
+from block_guest import start_block_guest
 from gateways import Gateway, get_gateway_name
 from harness import GIB, MIB, connect_uri, wait_until
 from nbd_tools import run_tool, start_tool
-from qemu_monitor import QemuMonitor
 from test_guest import (MEMORY_KIB, Guest, check_file_system, guest_cluster,  # noqa: F401
                         inject_zone_outages, list_primary_zone, restart_gateway, virsh)
 from vhost_user import attach_socket, get_qemu_arguments
 
-THREAD_COUNT = 8
 LOADED_BYTES = 16 * MIB
 # TCG keeps its translation of code that a vhost-user device has overwritten. So no boot loader
 # works, and the kernel must clear each page before it reads a program into it.
@@ -46,57 +43,6 @@ LIBVIRT_DOMAIN = """
 """
 
 
-class BlockGuest:
-    def __init__(self, process, path):
-        self.process, self.path = process, path
-        self.monitor = QemuMonitor(f"{path}.qmp")
-
-    def read_console(self):
-        assert self.process.poll() is None, "QEMU has exited"
-        return self.path.read_text(errors="replace")
-
-    def list_faults(self):
-        return re.findall(r".*(?:FAULT|not a head|I/O error|panic).*", self.read_console())
-
-    def wait_for_progress(self, description):
-        """Waits until each thread has reported twice, and so has finished a later request."""
-        start, start_time = len(self.read_console()), time.monotonic()
-
-        def has_progressed():
-            assert self.list_faults()[:5] == []
-            threads = re.findall(r"thread=(\d+) requests", self.read_console()[start:])
-            return all(threads.count(str(index)) >= 2 for index in range(THREAD_COUNT))
-
-        wait_until(has_progressed, f"every thread progresses after: {description}", 120)
-        counts = dict(re.findall(r"thread=(\d+) requests=(\d+) ", self.read_console()))
-        print(f"{description}: {time.monotonic() - start_time:.1f} s,",
-              sum(map(int, counts.values())), "requests so far")
-
-    def read_memory(self):
-        (path,) = (path for path in Path(f"/proc/{self.process.pid}/fd").iterdir()
-                   if "memory-backend" in str(path.readlink()))
-        return path.read_bytes()
-
-    def resume_after_migration(self, source):
-        wait_until(lambda: self.monitor.execute("query-status")["status"] == "paused",
-                   "the destination has the guest")
-        is_complete = self.read_memory() == source.read_memory()
-        assert is_complete, "the migration has lost a write to the guest's memory"
-        source.process.kill()
-        self.monitor.execute("cont")
-
-    def limit_migration(self, bytes_per_second):
-        self.monitor.execute("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
-
-    def start_migration(self, destination, bytes_per_second=GIB):
-        self.limit_migration(bytes_per_second)
-        self.monitor.execute("migrate", uri=f"unix:{destination.path}.migration")
-
-    def wait_for_migration(self, status):
-        wait_until(lambda: self.monitor.execute("query-migrate")["status"] == status,
-                   f"the migration has {status}", 120)
-
-
 @pytest.fixture
 def block_cluster(create_cluster, image_directory):
     cluster = create_cluster()
@@ -112,14 +58,10 @@ def start_guest(block_cluster, image_directory, exit_stack):
         socket = attach_socket(block_cluster, gateway_name, *options, name=name,
                                volume_name="guest")
         path = image_directory / f"console-{next(numbers)}"
-        process = exit_stack.enter_context(start_tool(
-            "qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-nodefaults", "-display", "none",
-            "-no-reboot", "-kernel", image_directory / "vmlinuz", "-append", "console=ttyS0 quiet",
-            "-initrd", image_directory / "block_initrd", "-serial", f"file:{path}",
-            "-qmp", f"unix:{path}.qmp,server=on,wait=off",
+        return exit_stack.enter_context(start_block_guest(
+            image_directory, path, "-smp", "2",
             *get_qemu_arguments(socket, MEMORY_KIB, queue_count=2),
             *["-S", "-incoming", f"unix:{path}.migration"] * is_incoming))
-        return BlockGuest(process, path)
 
     return start
 
