@@ -101,6 +101,8 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
     gain_blocks += count * segment_gain;
     moved_blocks += count * live_blocks;
   }
+  // The next loop yields to writes, which must already leave this space.
+  remaining_blocks_ = moved_blocks;
   // High segments go first, so that the file's end empties.
   for (SegmentIndex segment = table_.get_segment_count(); segment-- > 0;) {
     if (table_.is_sealed(segment)) {
@@ -114,7 +116,6 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   is_pass_running_ = true;
   is_pass_aborted_ = false;
   cursor_ = {};
-  remaining_blocks_ = moved_blocks;
   gain_blocks_ = gain_blocks;
   start_log_blocks_ = log_blocks;
   // Admitting less than the gain makes up for the missing space.

@@ -44,6 +44,7 @@ class Cleaner {
   std::optional<double> add_to_slice(VolumeId volume, const Shard& shard, uint64_t end_block);
   // Returns false if `block_count` blocks must not be moved, because the file system is full.
   Task<bool> wait_for_move_space(uint64_t block_count);
+  // Call it once the blocks have taken their segments, because it releases their space to writes.
   void record_moved_blocks(uint64_t block_count);
   // Call it once the checkpoint has freed its segments.
   void end_slice();

@@ -258,7 +258,7 @@ Task<Shards> IndexMerger::merge_runs(MergeJob job, JobProgress& progress) {
     }
     for (const Location location : dropped) table.remove_references(location, 1);
 
-    co_await move_blocks(job.volume, select_moved_records(records, job), progress,
+    co_await move_blocks(job, select_moved_records(records, job), progress,
                          step_count * record_work);
     co_await output_.writer.wait_for_capacity();
     base_writer ? base_writer->append_records(records) : upper_writer->append_records(records);
@@ -301,11 +301,10 @@ std::vector<Record*> IndexMerger::select_moved_records(Records& records, MergeJo
       moved.push_back(&record);
     }
   }
-  cleaner_.record_moved_blocks(moved.size() - defragmented_count);
   return moved;
 }
 
-Task<> IndexMerger::move_blocks(VolumeId volume, std::vector<Record*> records,
+Task<> IndexMerger::move_blocks(const MergeJob& job, std::vector<Record*> records,
                                 JobProgress& progress, double work) {
   if (records.empty()) progress.record_work(work);
   std::vector<Location> locations;
@@ -343,7 +342,8 @@ Task<> IndexMerger::move_blocks(VolumeId volume, std::vector<Record*> records,
       output_.table.remove_references(entry.get_location(), 1);
       entry = BlockEntry(entry.get_version(), moved);
     }
-    if (!damaged_blocks.empty()) on_damage_found_(volume, std::move(damaged_blocks));
+    if (job.is_cleaning && has_space) cleaner_.record_moved_blocks(count);
+    if (!damaged_blocks.empty()) on_damage_found_(job.volume, std::move(damaged_blocks));
     progress.record_work(work * count / records.size());
     moved_count += count;
     parts.pop_front();

@@ -38,7 +38,7 @@ class IndexMerger {
   Task<bool> refers_to_victims(const SortedRun& run, JobProgress& progress);
   Task<Shards> merge_runs(MergeJob job, JobProgress& progress);
   std::vector<Record*> select_moved_records(Records& records, MergeJob& job);
-  Task<> move_blocks(VolumeId volume, std::vector<Record*> records, JobProgress& progress,
+  Task<> move_blocks(const MergeJob& job, std::vector<Record*> records, JobProgress& progress,
                      double work);
   void release_run(std::shared_ptr<SortedRun> run);
 

@@ -219,6 +219,21 @@ TEST_P(FullFileSystemTest, RepairsLeaveSpaceForDeletion) {
   expect_space_is_freed();
 }
 
+TEST_P(FullFileSystemTest, RepairsLeaveSpaceForTheRunningPass) {
+  // A burst makes many segments ready, so that a pass plans more moves than the reserves hold.
+  for (uint64_t block = kVolumeBlocks; block < 2 * kVolumeBlocks; block += 64) {
+    if (write_blocks(kSpare, block, 64) == 0) break;
+  }
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes()});
+  for (const auto& [block, version] : versions_) {
+    if (!world.run_until([this] { return store->can_repair_block(); }, 1s)) break;
+    store->repair_block(kGuest, {block, version}, make_data(block, 1, version));
+    if (block % 64 == 0) world.run_for(random_.generate_between(0s, 1ms));
+  }
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
 TEST_P(FullFileSystemTest, TrimsLeaveSpaceForDeletion) {
   fill_file_system();
   // Each round frees nothing and adds a tombstone run.
