@@ -433,6 +433,7 @@ describes the present.
 ## Bugs: space
 
 - [A full copy-on-write file system acknowledged writes without evidence](bugs/space/acknowledgement-needs-evidence.md)
+- [The cleaner released its space before it had written its moves](bugs/space/cleaner-releases-its-space-early.md)
 - [Fills took reserved space](bugs/space/fills-overfill-disks.md)
 - [A deletion freed nothing on a full btrfs](bugs/space/full-btrfs.md)
 - [A write that a full buddy could not store blocked the volume](bugs/space/full-buddy-blocks-log.md)
@@ -472,6 +473,7 @@ describes the present.
 
 ## Bugs: testing
 
+- [A cell without etcd answered a test's status request](bugs/testing/cell-status-within-the-lease.md)
 - [The independent check failed on a correct refusal](bugs/testing/checker-refused-reconnect.md)
 - [The drill's failover time ended while volumes were still unknown](bugs/testing/drill-counts-unknown-volumes-as-serving.md)
 - [The drill could pass with a broken promise](bugs/testing/drill-passes-a-broken-promise.md)
