@@ -277,3 +277,10 @@ half of the runs.
 | 1 MiB writes | 4.6 | 6.3 | 434 | 429 |
 | 4 KiB random writes | 4.1 | 5.2 | 223 | 188 |
 | Databases, bulk writers and a backup | 7.4 | 11.7 | 966 | 1,075 |
+
+### The simulated cases at 0.4.0
+
+The same tests and seeds, run again at `12ab10e4`, gave the table that the manual now has. The cases on links changed little, except
+that the p99 beside 40 readers of 4 KiB rose from 375 to 443 ms. On disks of 50 MiB/s, the p99 beside one writer rose from 13 to 27 ms,
+and that beside 40 writers fell from 32 to 16 ms. The writers' use fell from 87% and 86% to 83% and 82%, and that of the disks with
+3,000 operations/s from 96% to 91%. These changes were not bisected. The cases on real machines were not run again.
