@@ -67,3 +67,18 @@ The primary checks each request against the volume's own attachments, so no cont
 filters lookups and listings by the gateways that the primaries report. A report can trail the `attach` that caused it, so a
 denial waits 0.5 s, and a volume without a report in this term waits for one. Routes by numeric identifier are not filtered:
 standbys answer them without any reports, and a failover must not wait for one.
+
+### Why routes by identifier stay unfiltered
+
+A gateway's key can therefore count the volumes, and learn the size, limits, epoch and two servers of each. These fixes were
+considered from the code. None was built.
+
+| option | against |
+| --- | --- |
+| The leader withholds a route until a report shows the attachment | A new leader has no reports. Primaries send them about 3 s after their session starts, and not during a mass failover. After the loss of the leader's zone, every guest that needs a new route would wait for that |
+| It withholds a route only if a report shows no attachment | It would pass `RouteServiceTest.GatewayKeyGetsNoRoute*` and protect nothing, because the key can ask a standby. Standbys must answer, or a client that reaches no leader stalls |
+| The control log records each volume's gateways | Standbys and new leaders could then filter. But each attach and detach becomes a log entry, and a late or restored record withholds a route from a rightful guest. A detached gateway would need a new denial, or it waits for a route instead of the primary's refusal |
+| A lookup by name returns a ticket, a MAC of the key's name and the identifier, which each subscription presents | The best one: no state, and no cost in a failover. It needs a secret that outlasts rotations and restores, and a new field in the requests, the route cache and the gateway's replacement |
+
+None of them hides a volume's servers by itself, because a server that is not the primary answers any key with the volume's
+epoch. A full fix changes the failover path and two formats, to hide no name and no data, so this remains a known issue.
