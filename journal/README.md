@@ -251,6 +251,7 @@ describes the present.
 
 ## Bugs: operations
 
+- [The documented way to add a cell failed at its last step](bugs/operations/added-cell-stops-rolling-restart.md)
 - [A volume counted as healthy while its client reached neither member](bugs/operations/client-reaches-neither-member.md)
 - [A daemon did not start with a closed standard error](bugs/operations/closed-standard-error.md)
 - [Of two concurrent relative resizes, one growth was lost](bugs/operations/concurrent-relative-resize.md)

@@ -91,15 +91,17 @@ def test_script_restarts_every_process_when_it_is_ok_to_stop(create_cluster, scr
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
 
 
-def test_script_finishes_a_zone_before_the_next(scratch_directory):
-    topology = scratch_directory / "topology.toml"
-    topology.write_text('[[controller]]\nhost = "control"\nzone = "a"\n' + "".join(
+def test_script_restarts_a_zone_at_a_time_and_the_root_first(scratch_directory):
+    topology, output = scratch_directory / "topology.toml", scratch_directory / "cluster"
+    topology.write_text('cell_count = 2\n[[controller]]\nhost = "control"\nzone = "a"\n' + "".join(
         f'[[server]]\nhost = "store-{index}"\nzone = "{zone}"\nrack = "rack-{index}"\n'
         for index, zone in enumerate("abcabc")))
-    run_buddy("init", topology, "--output", scratch_directory / "cluster")
+    run_buddy("init", topology, "--output", output)
     list_groups = runpy.run_path(REPOSITORY / "packaging/buddy-rolling-restart")["list_groups"]
-    assert [group[0].host for group in list_groups(scratch_directory / "cluster", "server", "rack")
-            ] == [f"store-{index}" for index in (0, 3, 1, 4, 2, 5)]
+    assert [group[0].host for group in list_groups(output, "server", "rack")] == [
+        f"store-{index}" for index in (0, 3, 1, 4, 2, 5)]
+    assert [group[0].name for group in list_groups(output, "controller", "rack")] == [
+        "controller-1", "controller-1-cell-1"]
 
 
 def test_commands_continue_after_a_stop_that_was_ok(create_cluster):

@@ -230,13 +230,12 @@ def virsh(scratch_directory):
 
 
 @contextlib.contextmanager
-def start_libvirt_guest(cluster, virsh, directory):
+def start_libvirt_guest(export_name, socket, virsh, directory):
     """Its QEMU does not reconnect in time, so a closed connection pauses the guest."""
     console_socket = directory / "console.sock"
     domain_path = directory / "guest.xml"
     domain_path.write_text(LIBVIRT_DOMAIN.format(
-        export_name=cluster.attach_volume("guest"), socket=cluster.socket,
-        console_socket=console_socket))
+        export_name=export_name, socket=socket, console_socket=console_socket))
     run_tool(*virsh, "create", "--validate", domain_path)
     console_path = directory / "console.log"
     try:
@@ -248,7 +247,7 @@ def start_libvirt_guest(cluster, virsh, directory):
         subprocess.run([*virsh, "destroy", "guest"], capture_output=True)
 
 
-def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, scratch_directory):
+def resume_libvirt_guest(virsh):
     def is_paused():
         return "paused" in run_tool(*virsh, "domstate", "guest")
 
@@ -258,20 +257,23 @@ def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, s
         return not is_paused()
 
     # QEMU reconnects in the background, so the first retried request can pause the guest again.
-    def resume_guest():
-        wait_until(is_paused, "the guest pauses")
-        wait_until(try_resume_guest, "the guest keeps running")
+    wait_until(is_paused, "the guest pauses")
+    wait_until(try_resume_guest, "the guest keeps running")
 
-    with start_libvirt_guest(guest_cluster, virsh, scratch_directory) as guest:
+
+def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, scratch_directory):
+    with start_libvirt_guest(guest_cluster.attach_volume("guest"), guest_cluster.socket, virsh,
+                             scratch_directory) as guest:
         inject_zone_outages(guest_cluster, guest)
-        restart_gateway(guest_cluster, guest, resume_guest)
+        restart_gateway(guest_cluster, guest, lambda: resume_libvirt_guest(virsh))
         guest.stop_workload()
     check_file_system(guest_cluster, scratch_directory)
 
 
 def test_libvirt_guest_runs_through_an_upgrade(guest_cluster, virsh, scratch_directory):
     upgraded = Cluster(guest_cluster.directory, executable=NEXT_BUDDY)
-    with start_libvirt_guest(guest_cluster, virsh, scratch_directory) as guest, \
+    with start_libvirt_guest(guest_cluster.attach_volume("guest"), guest_cluster.socket, virsh,
+                             scratch_directory) as guest, \
             start_client_programs(upgraded) as check_programs:
         def check_clients(step):
             check_programs(step)
