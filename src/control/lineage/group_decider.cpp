@@ -55,17 +55,21 @@ Result<> decide_snapshot(LeaderContext& context, const Volume& volume,
   return {};
 }
 
-void GroupDecider::resolve_snapshot(const Volume& volume, uint64_t group_id) {
-  const Result<const Snapshot*> snapshot = find_group_snapshot(volume, group_id);
-  if (!snapshot || !is_uncommitted(**snapshot)) return;
-  const Outcome outcome = find_outcome(volume, (*snapshot)->group());
-  if (outcome == Outcome::kUnknown) return;
-  proto::DecideSnapshot decision;
-  decision.set_group_id(group_id);
-  decision.set_is_commit(outcome == Outcome::kCommitted);
-  if (!decide_snapshot(context_, volume, decision, {})) return;
-  log_event(LogLevel::kWarning, "group_snapshot_resolved", "volume={} snapshot={} is_committed={}",
-            volume.name, (*snapshot)->name(), decision.is_commit());
+void GroupDecider::resolve_snapshot(const Volume& volume, uint64_t last_group_id) {
+  const Result<const Snapshot*> last = find_group_snapshot(volume, last_group_id);
+  if (!last) return;
+  for (const Snapshot& snapshot : volume.get_lineage().snapshots()) {
+    if (!is_uncommitted(snapshot) || snapshot.sequence() > (*last)->sequence()) continue;
+    const Outcome outcome = find_outcome(volume, snapshot.group());
+    if (outcome == Outcome::kUnknown) continue;
+    proto::DecideSnapshot decision;
+    decision.set_group_id(get_group_id(snapshot));
+    decision.set_is_commit(outcome == Outcome::kCommitted);
+    if (!decide_snapshot(context_, volume, decision, {})) return;
+    return log_event(LogLevel::kWarning, "group_snapshot_resolved",
+                     "volume={} snapshot={} is_committed={}", volume.name, snapshot.name(),
+                     decision.is_commit());
+  }
 }
 
 GroupDecider::Outcome GroupDecider::find_outcome(const Volume& volume,

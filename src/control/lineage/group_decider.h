@@ -28,8 +28,9 @@ class GroupDecider {
  public:
   explicit GroupDecider(LeaderContext& context) : context_(context) {}
 
-  // For each report of an overdue snapshot. `volume` has no change in the log queue.
-  void resolve_snapshot(const Volume& volume, uint64_t group_id);
+  // For each report of an overdue snapshot. Decides the oldest one up to that whose outcome is
+  // known, because later groups may wait for it. `volume` has no change in the log queue.
+  void resolve_snapshot(const Volume& volume, uint64_t last_group_id);
 
  private:
   enum class Outcome { kUnknown, kCommitted, kCancelled };

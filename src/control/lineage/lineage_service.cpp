@@ -188,7 +188,7 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
   }
   if (code == ErrorCode::kUnavailable) {
     return {code, fmt::format("volume '{}' has admitted writes before its snapshot, because of a "
-                              "failover or a slow step",
+                              "failover, a slow step or another group",
                               volume_name)};
   }
   if (code == ErrorCode::kTimeout) {
@@ -518,8 +518,12 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
     return queue_lineage(context_, volume, std::move(lineage));
   }
   std::vector<uint64_t> request_ids;
+  std::string_view last_name;
+  bool has_group = false;
   for (Snapshot& snapshot : *lineage.mutable_snapshots()) {
     if (!is_pending(snapshot)) continue;
+    // Two groups with one sequence would each wait for the other's commit before publication.
+    if (snapshot.has_group() && std::exchange(has_group, true)) break;
     if (!lineage.has_import() && !has_connected_waiter(snapshot.request_id())) {
       if (context_.runtime.get_time() >= reconnect_deadline_) cancel_snapshot(volume, snapshot);
       return;  // The primary repeats its report.
@@ -533,6 +537,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
     // The volume may have grown, and been written there, since the request.
     snapshot.set_size_bytes(volume.size_bytes);
     request_ids.push_back(snapshot.request_id());
+    last_name = snapshot.name();
     if (&snapshot == last) break;
   }
   charge_snapshots(context_, volume, report,
@@ -540,7 +545,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
   if (try_reserve_space(volume, subtract_saturating(lineage.snapshot_bytes(), previous_bytes))) {
     log_event(LogLevel::kInfo, "snapshot_created", "volume={} snapshot={} sequence={}", volume.name,
-              last->name(), sequence);
+              last_name, sequence);
   } else {
     lineage.set_snapshot_bytes(previous_bytes);
     lineage.set_held_bytes(volume.get_lineage().held_bytes());

@@ -2,6 +2,7 @@
 
 #include "admin/snapshot_group.h"
 
+#include "admin/snapshot_requests.h"
 #include "client/snapshot_client.h"
 #include "rpc/lineage.h"
 #include "simulator/scenarios/cell_fixture.h"
@@ -80,12 +81,14 @@ class GroupChecker {
       cell.add_record_observer([this] { check_publications(); });
   }
 
-  // Returns the name of its snapshots.
-  std::string start_command(std::optional<GroupCommand>& command) {
+  // Returns the name of its snapshots. kVolumes[first_index] decides the group.
+  std::string start_command(std::optional<GroupCommand>& command, size_t first_index = 0) {
     std::string name = fmt::format("group-{}", bounds_.size());
     bounds_[name] = {writer.get_acknowledged()};
     std::vector<GroupMember> members;
+    members.reserve(kVolumes.size());
     for (const GroupVolume& volume : kVolumes) members.push_back({volume.name, name});
+    std::swap(members[0], members[first_index]);
     command.emplace(cells_);
     command->operation.emplace(command->admin, members, std::chrono::system_clock::time_point(),
                                CallTimeouts{60s, 6s},
@@ -116,6 +119,7 @@ class GroupChecker {
     if (count_members(true) == 0 && !bounds.last) return false;
     EXPECT_EQ(count_members(true), std::ssize(kVolumes));
     std::vector<uint64_t> numbers;
+    numbers.reserve(kVolumes.size());
     for (const GroupVolume& volume : kVolumes) numbers.push_back(read_number(volume, name));
     const auto [lowest, highest] = std::ranges::minmax(numbers);
     EXPECT_EQ(highest - lowest, kVolumes.size() - 1) << "the snapshots are of different instants";
@@ -277,6 +281,45 @@ TEST_F(SnapshotGroupTest, SnapshotWaitsForTheDecisionOfASilentCell) {
   EXPECT_TRUE(groups.check_group(name));
 }
 
+TEST_F(SnapshotGroupTest, OverdueGroupIsDecidedBeforeTheLaterOnesThatWaitForIt) {
+  std::vector<std::string> names = {run_command_until(Step::kOtherCommits)};
+  for (const size_t first_index : {1, 2}) {
+    names.push_back(groups.start_command(command, first_index));
+    cells.run_for(500ms);
+  }
+  command.reset();
+  for (const uint32_t cell : {1, 2}) stop_controllers(cell);
+  cells.run_for(2 * kGroupCommitTimeout);
+  for (const uint32_t cell : {1, 2}) start_controllers(cell);
+  for (const std::string& name : names) EXPECT_TRUE(groups.check_group(name));
+}
+
+TEST_F(SnapshotGroupTest, GroupsUnderTheSameHoldsDoNotWaitForEachOther) {
+  std::optional<GroupCommand> other_command;
+  const std::string other_name = groups.start_command(other_command, /*first_index=*/2);
+  ASSERT_TRUE(cells.run_until([&] { return last_step == Step::kCreation; }));
+  other_command->host.pause();
+  const std::string name = run_command_until(Step::kCreation);
+  command->host.pause();
+  // An undecided entry makes each primary wait until both requests are pending.
+  std::set<SimulatedHost*> buddies;
+  for (const auto& [volume_name, number] : kVolumes) {
+    SimulatedCluster& cell = cells.get_cell(number);
+    buddies.insert(&cell.get_pair(cell.get_state().volume_ids.at(volume_name)).buddy.get_host());
+    cell.get_administrator().submit_request(
+        *make_create_snapshot_request(volume_name + std::string("@single"), {}));
+  }
+  for (SimulatedHost* buddy : buddies) buddy->pause();
+  cells.run_for(20ms);
+  for (GroupCommand* run : {&*command, &*other_command}) run->host.resume();
+  cells.run_for(30ms);
+  for (SimulatedHost* buddy : buddies) buddy->resume();
+  const bool is_successful = finish_command().empty();
+  EXPECT_EQ(groups.check_group(name), is_successful);
+  ASSERT_TRUE(cells.run_until([&] { return other_command->outcome.has_value(); }));
+  EXPECT_EQ(groups.check_group(other_name), other_command->outcome->has_value());
+}
+
 TEST_F(SnapshotGroupTest, SurvivesAFailoverOrATakeoverAtEachStep) {
   for (const Step step : kSteps) {
     for (const auto& [volume_name, number] : std::span(kVolumes).first(2)) {
@@ -325,7 +368,7 @@ TEST(SnapshotGroupScheduleTest, GroupsAreConsistentThroughRandomFaults) {
     std::vector<std::string> names;
     for (int step = 0; step < 30; ++step) {
       std::optional<GroupCommand>& command = commands.emplace_back();
-      names.push_back(groups.start_command(command));
+      names.push_back(groups.start_command(command, step % kVolumes.size()));
       cells.run_for(random.generate_between(0ms, 60ms));
       if (random.generate_bool(0.3)) command->host.pause();
       cells.run_for(random.generate_between(0ms, 1500ms));
