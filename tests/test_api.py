@@ -100,6 +100,8 @@ def test_lists_have_cursors_and_filters(cluster, api):
     wait_until(lambda: [entry["name"] for entry in api.send(
         "GET", "/volumes", gateway=GATEWAY_NAME).body.get("volumes", [])] == ["b"],
         "the primary reports the attachment")
+    api.create_volume("d")
+    assert api.list_names(gateway=GATEWAY_NAME) == [["b"]], "a new volume needs no report"
 
 
 @pytest.mark.shared_cluster

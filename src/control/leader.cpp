@@ -184,6 +184,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     }
     for (const Copy& copy : volume->copies)
       sessions_.announce_deleted_snapshots(context_.get_disk(copy.disk), *volume);
+    gateways_.handle_volume_change(*volume);
   } else {
     volume_statistics_.erase_volume(change.id);
     gateways_.erase_volume(change.id);

@@ -25,6 +25,10 @@ class VolumeGateways {
       gateways_[volume->id].assign(report.gateways().begin(), report.gateways().end());
     }
   }
+  // A volume that starts in this term has had no attachment, so it needs no first report.
+  void handle_volume_change(const Volume& volume) {
+    if (!volume.has_started() && !volume.is_unconfirmed) gateways_.try_emplace(volume.id);
+  }
   void erase_volume(VolumeId volume) { gateways_.erase(volume); }
 
   // Empty until the volume's primary has reported.
