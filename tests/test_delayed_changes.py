@@ -7,6 +7,7 @@ import select
 import socket
 import socketserver
 import threading
+import time
 
 import pytest
 
@@ -16,6 +17,7 @@ from nbd_tools import start_tool
 from partitions import get_hosts, start_partitionable_cluster
 
 BLOCK_BYTES = 4 * KIB
+STALL_BOUND_SECONDS = 5
 # The tag and length of AdminRequest.ticket, and the tag of its first field.
 TICKET_PATTERN = re.compile(rb"\xf2\x01.\x08", re.DOTALL)
 
@@ -25,19 +27,30 @@ def cluster(create_cluster):
     return create_cluster("--servers", 3)
 
 
-@contextlib.contextmanager
-def start_delayed_command(cluster, *arguments):
-    """Runs a command through proxies, and yields once they hold its change of volume `disk`.
+def is_change(data, connection_index):
+    return TICKET_PATTERN.search(data)
 
-    The result is a function that delivers the change and returns the command's exit status.
+
+def is_route_lookup(data, connection_index):
+    """A command looks up the primary through its second connection to the leader."""
+    return connection_index > 0
+
+
+@contextlib.contextmanager
+def start_delayed_command(cluster, *arguments, is_delayed=is_change):
+    """Runs a command through proxies, and yields once they hold a request about volume `disk`.
+
+    The result is a function that delivers the request and returns the command's exit status.
     """
     is_held, is_released = threading.Event(), threading.Event()
+    connection_indexes = {}  # Of the connections that have named the volume.
 
     def forward_bytes(downstream, _, server):
         with contextlib.suppress(OSError), socket.create_connection(server.target) as upstream:
             peers = {upstream: downstream, downstream: upstream}
             while data := (source := select.select(peers, [], [])[0][0]).recv(MIB):
-                if source is downstream and b"disk" in data and TICKET_PATTERN.search(data):
+                if source is downstream and b"disk" in data and is_delayed(
+                        data, connection_indexes.setdefault(source, len(connection_indexes))):
                     is_held.set()
                     is_released.wait()
                 peers[source].sendall(data)
@@ -100,6 +113,19 @@ def test_delayed_rollback_reverts_no_later_write(cluster, has_later_rollback):
         write_block(cluster, b"c")
         assert finish_command() != 0
     assert read_letter(cluster) == b"c"
+
+
+def test_delayed_deletion_does_not_reserve_a_later_volume(cluster):
+    cluster.create_volume("disk")
+    arguments = ("volume", "delete", "disk", "--force")
+    with start_delayed_command(cluster, *arguments, is_delayed=is_route_lookup) as finish_command:
+        cluster.run(*arguments)
+        cluster.create_volume("disk")
+        handle = cluster.open_export("disk")
+        assert finish_command() != 0
+    start_time = time.monotonic()
+    handle.pwrite(b"c" * BLOCK_BYTES, 0)
+    assert time.monotonic() - start_time < STALL_BOUND_SECONDS
 
 
 def test_concurrent_relative_resizes_add_up(cluster):

@@ -224,7 +224,7 @@ Result<> AdminClient::request_reconnect(const std::string& name) {
   // The primary waits for the clients both before and after the notice.
   return call_primary<void>(name, kDefaultLeaderTimeout + kClientPresenceTimeout,
                             [&](PrimaryAccess& access, auto callback) {
-                              access.client->request_reconnect(name, callback);
+                              access.client->request_reconnect(name, expected_volume_, callback);
                             });
 }
 
@@ -241,7 +241,7 @@ Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
   // volume refuses all clients of the bare name.
   if (shown->state() != proto::VOLUME_UNAVAILABLE) {
     const auto reserved = reserve_volume(*shown, /*is_rollback=*/false, is_forced);
-    if (reserved && reserved->volume == volume) {
+    if (reserved) {
       proto::AdminRequest reserved_request = request;
       *reserved_request.mutable_delete_volume()->mutable_reservation() =
           encode_reservation(*reserved);
@@ -271,11 +271,9 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
     const auto shown = show_volume(name);
     RETURN_IF_ERROR(shown);
     // A repetition must not reach a later volume of that name.
-    if (reservation.volume() == 0) reservation.set_volume(shown->id());
+    RETURN_IF_ERROR(check_volume_id(name, VolumeId{shown->id()}, VolumeId{reservation.volume()}));
     const Result<VolumeReservation> reserved = reserve_volume(*shown, is_rollback, is_forced);
     RETURN_IF_ERROR(reserved);
-    if (reserved->volume != VolumeId{reservation.volume()})
-      return make_error(ErrorCode::kNotFound, "volume '{}' has been deleted", name);
     if (table_version.value_or(reserved->table_version) != reserved->table_version) {
       return make_error(
           ErrorCode::kFailedPrecondition,
@@ -313,7 +311,7 @@ Result<VolumeReservation> AdminClient::reserve_volume(const proto::VolumeDescrip
     Result<VolumeReservation> reserved = call_primary<VolumeReservation>(
         name, is_forced && is_rollback ? kEpochChangeTimeout : kDefaultLeaderTimeout,
         [&](PrimaryAccess& access, auto callback) {
-          access.client->reserve_volume(name, is_forced, callback);
+          access.client->reserve_volume(name, VolumeId{volume.id()}, is_forced, callback);
         });
     if (reserved) return reserved;
     if (reserved.error().code != ErrorCode::kAttachedElsewhere)

@@ -133,6 +133,8 @@ class VolumeCommand : public AdminCommand {
       const auto reply = call(make_show_request());
       RETURN_IF_ERROR(reply);
       const proto::VolumeDescription& volume = reply->volume();
+      // A move can take hours, in which the name may be used again.
+      get_client().expect_volume(VolumeId{volume.id()});
       if (volume.moving_from().empty()) return volume;
       report_progress(fmt::format("moving {} off {}: {} of {} sent; it waits for {}", name_,
                                   volume.moving_from(), format_size(volume.fill_sent_bytes()),
@@ -379,6 +381,7 @@ class ResizeCommand : public VolumeCommand {
     if (!print_if_json(reply->volume()))
       print_volume(reply->volume(), get_client().has_several_cells());
     if (!should_reconnect_) return {};
+    get_client().expect_volume(VolumeId{reply->volume().id()});
     const auto status = get_client().request_reconnect(name_);
     if (status) return {};
     return make_error(

@@ -13,6 +13,7 @@
 #include "client/route_cache.h"
 #include "client/shared_routes.h"
 #include "client/volume_handles.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -64,9 +65,9 @@ class NativeClient final : public Client, public ReadSessionSource {
     });
   }
 
-  void reserve_volume(const std::string& name, bool is_forced,
+  void reserve_volume(const std::string& name, VolumeId expected_id, bool is_forced,
                       Callback<VolumeReservation> callback) override {
-    look_up_volume_route(name, [=, this](const Result<proto::Route>& route) {
+    look_up_expected_route(name, expected_id, [=, this](const Result<proto::Route>& route) {
       if (!route) return callback(tl::unexpected(route.error()));
       const VolumeId volume{route->volume()};
       send_command<VolumeReservation>(
@@ -78,8 +79,9 @@ class NativeClient final : public Client, public ReadSessionSource {
     });
   }
 
-  void request_reconnect(const std::string& name, Callback<void> callback) override {
-    look_up_volume_route(name, [this, callback](const Result<proto::Route>& route) {
+  void request_reconnect(const std::string& name, VolumeId expected_id,
+                         Callback<void> callback) override {
+    look_up_expected_route(name, expected_id, [this, callback](const Result<proto::Route>& route) {
       if (!route) return callback(tl::unexpected(route.error()));
       send_command<void>(
           *route, {.operation = Operation::kRequestReconnect, .argument = route->size_bytes()},
@@ -164,6 +166,15 @@ class NativeClient final : public Client, public ReadSessionSource {
           if (!route || !route->has_snapshot()) return callback(std::move(route));
           callback(make_error(ErrorCode::kNotFound, "'{}' is a snapshot, expected a volume", name));
         });
+  }
+
+  void look_up_expected_route(const std::string& name, VolumeId expected_id,
+                              RouteSource::RouteCallback callback) {
+    look_up_volume_route(name, [=, callback = std::move(callback)](Result<proto::Route> route) {
+      const Result<> identity =
+          route ? check_volume_id(name, VolumeId{route->volume()}, expected_id) : Result<>();
+      callback(identity ? std::move(route) : tl::unexpected(identity.error()));
+    });
   }
 
   std::shared_ptr<VolumeHandle> open_route(const proto::Route& route) {

@@ -190,11 +190,13 @@ class Client {
                                   Callback<proto::AttachmentResult> callback) = 0;
   // Reserves the volume for a deletion or a rollback, which keeps all clients out until the
   // controller has carried that out or cancelled it. Without `is_forced`, fails with
-  // kAttachedElsewhere if the volume has an attachment that is not fenced.
-  virtual void reserve_volume(const std::string& name, bool is_forced,
+  // kAttachedElsewhere if the volume has an attachment that is not fenced. As for the next
+  // function, a nonzero `expected_id` fails with kNameReused if `name` is another volume's.
+  virtual void reserve_volume(const std::string& name, VolumeId expected_id, bool is_forced,
                               Callback<VolumeReservation> callback) = 0;
   // Runs the reconnect handlers of the clients that have the volume open.
-  virtual void request_reconnect(const std::string& name, Callback<void> callback) = 0;
+  virtual void request_reconnect(const std::string& name, VolumeId expected_id,
+                                 Callback<void> callback) = 0;
   virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;
   virtual void list_volumes(Callback<std::vector<std::string>> callback) = 0;
   // Leaves the file of route_cache_path to another process.

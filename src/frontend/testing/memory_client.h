@@ -260,10 +260,12 @@ class MemoryClient final : public Client {
                           Callback<proto::AttachmentResult>) override {
     fail_unsupported();
   }
-  void reserve_volume(const std::string&, bool, Callback<VolumeReservation>) override {
+  void reserve_volume(const std::string&, VolumeId, bool, Callback<VolumeReservation>) override {
     fail_unsupported();
   }
-  void request_reconnect(const std::string&, Callback<void>) override { fail_unsupported(); }
+  void request_reconnect(const std::string&, VolumeId, Callback<void>) override {
+    fail_unsupported();
+  }
   void look_up_volume(const std::string&, Callback<VolumeInfo>) override { fail_unsupported(); }
 
   void list_volumes(Callback<std::vector<std::string>> callback) override {

@@ -100,7 +100,7 @@ void reserve_volume(Client& client, proto::AdminRequest request,
     return reserved;
   };
   client.reserve_volume(
-      name, /*is_forced=*/is_rollback,
+      name, /*expected_id=*/{}, /*is_forced=*/is_rollback,
       [add_reservation, callback = std::move(callback)](const Result<VolumeReservation>& status) {
         callback(status.map(add_reservation));
       });

@@ -38,8 +38,9 @@ class AttachmentTest : public AttachmentFixture {
   }
 
   Result<> request_reconnect() {
-    return cluster->wait_for_result<void>(
-        [&](auto callback) { cluster->get_control_client().request_reconnect(name, callback); });
+    return cluster->wait_for_result<void>([&](auto callback) {
+      cluster->get_control_client().request_reconnect(name, /*expected_id=*/{}, callback);
+    });
   }
 
   std::vector<std::string> list_volumes(const std::string& gateway) {
@@ -96,7 +97,8 @@ TEST_F(AttachmentTest, DelayedForcedReservationStallsNoLaterClient) {
     const auto request = frame.decode_header<ClientRequest>();
     request_count += request && request->operation == Operation::kReserve ? 1 : 0;
   });
-  administrator.client->reserve_volume(name, /*is_forced=*/true, [](const auto&) {});
+  administrator.client->reserve_volume(name, /*expected_id=*/{}, /*is_forced=*/true,
+                                       [](const auto&) {});
   // The first request only learns the table's version.
   ASSERT_TRUE(cluster->run_until([&] { return request_count == 2; }));
   cluster->run_for(1ms);

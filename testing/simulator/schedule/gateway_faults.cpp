@@ -34,7 +34,8 @@ FaultRepair pause_gateway(const FaultTarget& target) {
 
 FaultRepair request_reconnect(const FaultTarget& target) {
   if (const Volume* volume = select_volume(target)) {
-    target.cluster.get_control_client().request_reconnect(volume->name, [](const Result<>&) {});
+    target.cluster.get_control_client().request_reconnect(volume->name, /*expected_id=*/{},
+                                                          [](const Result<>&) {});
   }
   return {};
 }
