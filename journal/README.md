@@ -42,6 +42,7 @@ describes the present.
 - [Replacing a gateway without closing a connection](decisions/gateway-replacement.md)
 - [Attaching while I/O is outstanding](decisions/gateway-stalls.md)
 - [The gateway under attachments](decisions/gateway-without-sessions.md)
+- [Checks of slow servers and overcommit](decisions/gray-failures-and-overcommit.md)
 - [Snapshots of several volumes at one instant](decisions/group-snapshots.md)
 - [The processor cost of a heal](decisions/heal-cost.md)
 - [A deadline for the heal](decisions/heal-deadline.md)
@@ -254,6 +255,7 @@ describes the present.
 - [The documented way to add a cell failed at its last step](bugs/operations/added-cell-stops-rolling-restart.md)
 - [A volume counted as healthy while its client reached neither member](bugs/operations/client-reaches-neither-member.md)
 - [A daemon did not start with a closed standard error](bugs/operations/closed-standard-error.md)
+- [A slow command reached a later volume of the same name](bugs/operations/command-reaches-later-volume.md)
 - [Of two concurrent relative resizes, one growth was lost](bugs/operations/concurrent-relative-resize.md)
 - [A daemon died when the reader of its log exited](bugs/operations/daemon-dies-of-sigpipe.md)
 - [A daemon whose log was a full pipe never exited](bugs/operations/daemon-hangs-on-full-log-pipe.md)
@@ -278,6 +280,7 @@ describes the present.
 - [`load_high` misses one busy server](bugs/operations/load-high-uses-mean.md)
 - [A server with fewer loops stayed down](bugs/operations/lowered-loops-left-absent-disk.md)
 - [Messages that named a wrong cause or bound](bugs/operations/misleading-messages.md)
+- [Every new volume made the list of a gateway's volumes fail](bugs/operations/new-volume-fails-list-by-gateway.md)
 - [Three documented procedures lacked a step](bugs/operations/procedures-lack-steps.md)
 - [A controller of the previous release led, and no command said so](bugs/operations/refusing-leader-is-not-named.md)
 - [A read that awaited a repair was reported as a failed client link](bugs/operations/repair-wait-blames-the-client-link.md)
@@ -415,6 +418,7 @@ describes the present.
 - [An interrupted command's snapshot held later writes](bugs/snapshots/interrupted-snapshot-holds-later-writes.md)
 - [A metadata context reported another snapshot's changes](bugs/snapshots/meta-context-shift.md)
 - [Two runs of one backup job produced an incomplete backup](bugs/snapshots/overlapping-backups.md)
+- [Overlapping groups of snapshots stayed pending for ever](bugs/snapshots/overlapping-groups-deadlock.md)
 - [A retry was told that a snapshot exists, which was then cancelled](bugs/snapshots/pending-snapshot-already-exists.md)
 - [A full retained copy kept a deleted snapshot](bugs/snapshots/retained-copy-keeps-deleted-snapshot.md)
 - [Rollbacks filled the stores and never finished](bugs/snapshots/rollback-fills-store.md)

@@ -1,0 +1,37 @@
+# Checks of slow servers and overcommit
+
+These runs check [slow servers](../../docs/slow-servers.md) and [overcommit](../../docs/space.md) with real processes, at `d95ee833`.
+Each is one run on a virtual machine with 32 cores and a load average of 58 to 132, unless stated.
+
+## The original reproductions
+
+Four scripts had shown the faults of 0.3.0. Each starts a local cluster on tmpfs, and has a control without the fault. All eight runs pass.
+
+| fault | result | control |
+| --- | --- | --- |
+| One of 6 links loses 3% of its packets | `status` names the server in 20 of 36 polls, and its 4 copies leave. No write of the last 20 s takes over 200 ms | No finding and no move |
+| One of 6 disks completes 10 writes/s, with a wait of 45 s | All 12 volumes are healthy without it after 48 s | 49 s if the server is killed |
+| The same disk for 210 s, with the default wait | Its copies leave once and never return. The longest write takes 0.67 s, and 198 of 200 polls name it | No finding and no move |
+| 40 volumes are created after a 13th server has joined | It gets 13 copies, where the limit is 20 | At most 7 on a server |
+
+## Overcommit
+
+`benchmarks/overcommit.py` sells all the space of 9 servers of 256 MiB at `overcommit_percent=200`, on ext4. That is 220 volumes, which reserve 176% of the
+capacity, or 196% of the disks' limits. One server's volumes then grow three times as fast as the others, until 85% of the capacity is used.
+A zone is stopped with `SIGSTOP` for ten minutes, under 200 writes/s to 6% of each volume.
+
+| phase | seconds | longest write, s | use of the emptiest; fullest reachable disk | copied in this phase |
+| --- | --- | --- | --- | --- |
+| Fill | 240 | 0.10 | 82.5%; 87.7% | 55 MiB of moves |
+| Outage | 600 | 0.23 | 94.1%; 96.7% | 1.6 MiB |
+| Heal | 43 | 0.20 | 87.5%; 94.0% | 54 MiB of replays |
+
+No request failed, and every block was right at the end. The fullest disk came within 1.3 points of the 98% at which writes wait. So guests that change much more
+than 6% of their volumes during the outage would wait, which this run does not exercise.
+
+## Boot storms
+
+The background copies of clones alternate between the two members of their template. Their guests' reads of blocks that are not yet copied all go to its primary.
+
+Serving those from the buddy was not built. Only a primary answers clients, and it owns the checks of a snapshot read: that the snapshot is published and not deleted, and
+the repair of a damaged block. A buddy would need the same checks, and the client a second route for each snapshot. Imports spread a much-used template over the cells instead.
