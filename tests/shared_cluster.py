@@ -13,8 +13,7 @@ def get_configuration(cluster):
     return {
         "process_ids": {name: entry["pid"] for name, entry in cluster.get_processes().items()},
         "server_modes": {name: server["mode"] for name, server in cluster.get_servers().items()},
-        "settings": cluster.run_json("settings", "show"),
-        "budget": cluster.run_json("budget", "show"),
+        "settings": cluster.run_json("settings", "show"),  # They include the budgets.
     }
 
 
