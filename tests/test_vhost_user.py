@@ -13,7 +13,6 @@ import vhost_user
 from gateways import Gateway, get_gateway_name
 from guest_disks import VhostUserDisk
 from harness import BUDDY, KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_tool
 from qemu_monitor import QemuMonitor
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
@@ -96,7 +95,6 @@ def test_gateway_without_self_attach_serves_its_sockets(cluster, disk, scratch_d
         assert not guest.write(0, b"b" * BLOCK)
 
 
-@known_bug("a key without self-attach gets a refusal that the gateway retries until its next check")
 def test_fenced_guest_of_a_gateway_without_self_attach_gets_an_error(cluster, disk,
                                                                      scratch_directory):
     with (create_gateway_without_self_attach(cluster, scratch_directory) as gateway,
@@ -104,8 +102,7 @@ def test_fenced_guest_of_a_gateway_without_self_attach_gets_an_error(cluster, di
         assert guest.write(0, b"a" * BLOCK)
         cluster.run("volume", "fence", "--gateway", gateway.name)
         request = guest.start_write(0, b"b" * BLOCK)
-        with check_known_bug():
-            assert guest.wait_for(request, 5)
+        assert guest.wait_for(request, 5)
         assert guest.finish(request) is None
 
 

@@ -136,8 +136,15 @@ class ExportOpener::Opening {
   }
 
   void inspect_table() {
+    const auto callback = continue_with<proto::AttachmentResult>(&Opening::handle_table);
     volume_->change_attachments(make_inspection(),
-                                continue_with<proto::AttachmentResult>(&Opening::handle_table));
+                                [callback](Result<proto::AttachmentResult> result) {
+                                  // A key without self-attach loses its right to a volume with its
+                                  // last attachment there.
+                                  if (!result && result.error().code == ErrorCode::kUnauthenticated)
+                                    result.error().code = ErrorCode::kFenced;
+                                  callback(std::move(result));
+                                });
   }
 
   void handle_table(const proto::AttachmentResult& result) {
