@@ -8,6 +8,7 @@ install(PROGRAMS systemd/buddy-mount-generator DESTINATION lib/systemd/system-ge
 install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)
 install(FILES prometheus/alerts.yml topology.toml DESTINATION share/buddy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 set(driver_directory ${PROJECT_SOURCE_DIR}/integrations/openstack/buddy_openstack)
 install(DIRECTORY ${driver_directory} DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)
@@ -23,11 +24,13 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4.21), etcd-server (<< 3.6), passwd")
-# The lines are for `buddy drill`, examples/incremental_backup.py and the example in docs/api.md.
+# The lines are for buddy-rolling-restart, examples/incremental_backup.py and docs/api.md's example.
 string(JOIN ", " CPACK_DEBIAN_PACKAGE_RECOMMENDS
-       python3 python3-numpy python3-matplotlib nftables iproute2 util-linux
+       python3 openssh-client
        python3-libnbd qemu-utils
        curl jq)
+# For `buddy drill`. apt would install a recommended matplotlib, and a compiler, on every host.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3-numpy, python3-matplotlib, nftables, iproute2")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)

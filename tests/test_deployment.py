@@ -103,6 +103,7 @@ def test_debian_package_runs_a_generated_deployment(scratch_directory):
     root = scratch_directory / "root"
     run_tool("dpkg-deb", "--extract", package, root)
     assert (root / "usr/share/man/man1/buddy-volume-create.1").is_file()
+    assert (root / "usr/share/doc/buddy/CHANGELOG.md").is_file()
     assert (root / "usr/share/bash-completion/completions/buddy.bash").is_file()
     run_tool(root / "usr/share/doc/buddy/examples/incremental_backup.py", "--help")
     assert "python3-libnbd" in run_tool("dpkg-deb", "--field", package, "Recommends")
