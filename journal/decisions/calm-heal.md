@@ -97,3 +97,24 @@ A default of 1 s that triples or quadruples was considered. The first lets a fla
 shorter. The 5 s had also given the growth of snapshots time to be reported: with 1 s, their replays filled the returning disk. Volumes with snapshots therefore wait as before.
 
 One of 12 servers, with 150 copies, was cut off for 1 s. Its volumes had two copies after 8.6 s instead of 12.5 s, and 780 degraded volume-seconds instead of 1,408. The pace of the rejoins set the rest.
+
+## The matrix on a fresh seed
+
+With seed 71 at `d95ee833`, 28 of 35 cases meet every goal, as with seed 11 before the admission by processor time and the frames of 32 KiB. The misses differ, and since the seed changed too,
+none of the differences can be assigned to a change. `docs/results.md` has the table, and a rerun of each miss with a lower `zone_bytes_per_second`: 1,400,000 for links, 600,000 for disks at 50%, and otherwise 131,072.
+
+| p99 over its goal | seed 11 | seed 71 |
+| --- | --- | --- |
+| Zone links; server links at 20% | 1.12; 1.19 | 1.17; 1.18 |
+| Disks at 20%; 50% | 1.28; 1.30 | 0.92; 1.20 |
+| Disks, mixed, at 30%; 70% | 1.37; 1.13 | 0.83; 4.03 |
+| Rack links with a doubled load | 1.15 | 0.72 |
+| Processors at 20%; 50%; 70% mixed | 0.93; 0.92; 0.80 | 1.73; 1.22; 1.03 |
+
+- On links at 20%, a rate exists that meets both goals, so the feedback is at fault and not the hardware. It allows a tenth over the outage's p99, which is itself above the fault-free one.
+- On processors, the miss is one burst in the replay's first minute, and it disappears with a slow replay. So the rejoins are not its cause.
+- On disks, the heals after ten minutes now take 549 and 575 s instead of 146 and 185 s. They run at the floor, so the time goal has little margin there.
+- **The matrix is unfair to disks at 70% with mixed sizes.** Its references end after 60 s, and the p99 of that load grows with time even without a fault. Against a continued outage of the heal's length, the ratio is 1.05 and not 4.03. The reference was left as it is, since it only errs towards a miss.
+
+The drills of `scenarios/heal/` last ran with the floor of two thirds of the outage, once each on 8 cores with ext4. Their heals took 14 to 29 s, and the longest stall 1.5 s. `mixed` had one false suspicion.
+The p99 over the fault-free one, at 30% and 70% use, was 3.0 and 39 on zone links, 1.8 and 13 on rack links, 1.4 and 2.6 on server links, 1.6 and 0.4 on disks, and 2.9 and 5.6 on processors. It was 1.9 in `mixed`, 1.5 in `boot-storm` and 0.3 in `quick`.

@@ -317,3 +317,33 @@ took 0.54 and 0.65 s. These are medians of 30 commands, or one command, in a sin
 
 The containment checker failed in 1 of the first 1,200 schedules. A remote guest with a bare name had lost its path, so its reconnect was a new lookup, which waited
 the whole second for a silent root. A lookup now asks the cells in use after 100 ms. A shorter timeout for all cells would have made every client connect to every cell whenever the root is slow.
+
+## The goal, measured
+
+The goal is met in the fleet simulator and with real processes on one machine. `d95ee833` alternated with `e8966070`, which precedes the overlap of a silent zone's
+detection with the change of leaders, on a virtual machine with 32 AMD EPYC cores. The simulations ran beside the real processes, and together they used up to 47% of it.
+
+| stall of 99%; of all, ms | `e8966070` | `d95ee833` |
+| --- | --- | --- |
+| Real, 120 servers in 4 cells, leaders cut off | 359; 388, 354; 387, 305; 337 | 340; 414, 342; 347, 354; 372 |
+| Model, 2,000 servers, leaders cut off | 526; 532, 577; 589, 496; 507 | 518; 528, 505; 514, 524; 530 |
+| Model, 2,000 servers, leaders survive | 434; 440, 434; 443, 434; 440 | 431; 436, 440; 448, 431; 461 |
+| Model, 10,000 servers, leaders cut off | | 526; 552, 507; 524, 515; 532 |
+| Model, 10,000 servers, leaders survive | | 430; 440, 427; 442, 427; 436 |
+
+The two commits do not differ here. The model's seeds were 101 to 103. Seed 100, on a machine with a load average of over 100, gave 602 ms at 2,000 servers and 553 ms at 10,000.
+
+The real runs were `benchmarks/reference rehearse --cells 4 --servers-per-host 10` on tmpfs, with 9,000 volumes, 8,000 requests/s and a cut of 15 s. Each had about 6,000 affected
+volumes, no failure and no volume outside the stall bound's conditions. Each etcd held one election, at the cut, and none before it or after the heal. Two copies took 34 to 39 s.
+
+### Why `cell-outage.toml` misses its heal goal
+
+The drill's goal is the hold-down plus 1.25 times what the budget implies. Its volumes are so small that the budget implies almost nothing, and two other limits decide. Both runs
+were on ext4, at a load average of 35 to 80. Neither limit is specific to cells.
+
+| volumes; requests/s | heal; goal | what the time went to |
+| --- | --- | --- |
+| 2,000; 3,000 | 23.3 s; 9.6 s | The pace of rejoins. The leaders committed 50 changes a second, which is one per 400 ms on each of 20 surviving disks. So the zone's 1,331 rejoins needed 27 s, the return of the primaries needed further turns, and the rack failed before those had ended |
+| 300; 600 | 13.1 s; 5.9 s | The restart and the hold-down took 6 s, and 36 of 40 volumes had healed 2 s later. The last two replayed 0.5 MiB in 4 s, far below a server budget of 2 MiB/s, which leaves the latency feedback as their limit |
+
+The pace is deliberate, because faster rejoins had overloaded dense servers: see [heal-cost.md](heal-cost.md). The goal was not changed.
