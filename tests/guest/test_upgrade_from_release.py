@@ -240,6 +240,7 @@ def test_guests_and_data_continue_through_the_upgrade(deployment, image_director
     upgrade_with_full_stop(deployment)
     resume_libvirt_guest(virsh)
     check_cluster("upgrade")
+    assert deployment.run_json("volume", "show", "dependent")["parent"] == "image@second"
     deployment.run("budget", "set", "--server", "1G")
     deployment.wait_until_healthy()
     move_to_a_key_per_host(deployment)
