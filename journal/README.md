@@ -99,6 +99,7 @@ describes the present.
 - [Trims between snapshots](decisions/store-tombstones.md)
 - [Takeovers from descheduled and overloaded leaders](decisions/takeover-of-slow-leaders.md)
 - [The duration of the tests, and tests in real time](decisions/test-duration.md)
+- [Upgrades with running guests](decisions/upgrades-with-guests.md)
 - [One verdict, and figures per volume](decisions/verdict.md)
 - [Serving vhost-user-blk](decisions/vhost-user.md)
 - [Both members drop their last batch](decisions/writer-evidence.md)

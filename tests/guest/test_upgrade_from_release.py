@@ -82,8 +82,11 @@ class Deployment:
         paths = self.list_configs()
         for path in random.sample(paths, len(paths)):
             if (self.root / "run" / path.stem).exists() == (verb == "stop"):
-                run_tool(self.root / "bin/ssh", "-n", path.parents[1].name, "systemctl", verb,
-                         f"buddy-{path.parent.name}@{path.stem}")
+                self.control_unit(verb, path)
+
+    def control_unit(self, verb, config):
+        run_tool(self.root / "bin/ssh", "-n", config.parents[1].name, "systemctl", verb,
+                 f"buddy-{config.parent.name}@{config.stem}")
 
     def run_rolling_restart(self, *options):
         run_tool(REPOSITORY / "packaging/buddy-rolling-restart", self.output, *options,
@@ -247,6 +250,8 @@ def test_guests_and_data_continue_through_the_upgrade(deployment, image_director
     remove_self_attach(deployment, GATEWAY_NAMES[1])
     assert "--self-attach" in get_refusal(deployment.get_uri("image+ro", GATEWAY_NAMES[1]))
     check_cluster("keys")
+    deployment.control_unit("restart", deployment.list_configs("gateway")[1])
+    check_cluster("reconnect without self-attach")
     add_cell(deployment)
     check_cluster("second cell")
 
