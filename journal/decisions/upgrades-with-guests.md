@@ -35,7 +35,7 @@ a bare name, one with a tag, a libvirt guest with ext4, three snapshots, a finis
 the changelog, moves to a key per host, adds a cell and restarts everything once more. After each step it reads all data back.
 
 The guests continued in all four runs, and no byte differed. Their longest requests across the stop took 12 to 38 s. Three of the eight took 31.0 s, which
-is QEMU's back-off of 1, 2, 4, 8 and 16 s. No request of the later steps took over 0.5 s, apart from 1.0 s for a gateway's restart.
+is QEMU's back-off of 1, 2, 4, 8 and 16 s. The longest request of the later steps took 1.04 s.
 
 | the manual said | what happened |
 | --- | --- |
