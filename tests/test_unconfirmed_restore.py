@@ -5,6 +5,7 @@ import time
 
 import nbd
 
+from api_client import Api
 from control_plane import (confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
 from harness import MIB, SECTOR, connect_uri, wait_until
@@ -198,3 +199,21 @@ def test_commands_do_not_deny_a_later_volume_of_absent_servers(create_cluster):
     wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
     errors = [cluster.run_failing("volume", command, "later") for command in ("show", "delete")]
     assert not any("does not exist" in error for error in errors)
+
+
+def test_api_does_not_deny_a_snapshot_that_only_absent_servers_know(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    api = Api(cluster)
+    volume = api.create_volume("disk")
+    backup = back_up_control_plane(cluster)
+    path = "/volumes/disk/snapshots/later"
+    snapshot = api.call("PUT", path, {"volume_id": volume["id"]})
+    destroy_control_plane(cluster)
+    cluster.kill(volume["buddy"], volume["primary"])
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: not cluster.run("control", "confirm-names", "--all", check=False).returncode,
+               "the leader trusts its log")
+    wait_until(lambda: api.send("GET", "/volumes/disk").status == 200, "the API has a leader")
+    assert [api.send("GET", path).code, api.send("GET", "/volumes/disk/snapshots").code,
+            api.send("DELETE", path, id=snapshot["id"]).code] == [
+        "unavailable", "unavailable", "failed_precondition"]

@@ -2,6 +2,7 @@
 
 #include "admin/snapshot_requests.h"
 #include "api/operations.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -13,9 +14,18 @@ std::string get_snapshot_path(const ApiCall& call) {
          call.parameters["snapshot"].get<std::string>();
 }
 
+// An unconfirmed volume lists the snapshots of its backup.
+Result<proto::VolumeDescription> fetch_confirmed_volume(const ApiCall& call) {
+  auto volume = call.client.show_volume(call.parameters["volume"]);
+  if (!volume || volume->reason() != kUnconfirmedReason) return volume;
+  return make_error(ErrorCode::kUnavailable,
+                    "the snapshots of volume '{}' are unknown, because it is {}", volume->name(),
+                    kUnconfirmedReason);
+}
+
 // Empty if the volume has no such snapshot.
 Result<std::optional<Snapshot>> fetch_snapshot(const ApiCall& call) {
-  const auto volume = call.client.show_volume(call.parameters["volume"]);
+  const auto volume = fetch_confirmed_volume(call);
   RETURN_IF_ERROR(volume);
   for (const Snapshot& snapshot : volume->snapshots()) {
     if (snapshot.name() == call.parameters.value("snapshot", "")) return snapshot;
@@ -28,7 +38,7 @@ tl::unexpected<Error> make_absence_error(const ApiCall& call) {
 }
 
 Result<ApiReply> list_snapshots(const ApiCall& call) {
-  const auto volume = call.client.show_volume(call.parameters["volume"]);
+  const auto volume = fetch_confirmed_volume(call);
   RETURN_IF_ERROR(volume);
   ApiReply reply{200, {{"snapshots", ApiJson::array()}}};
   for (const Snapshot& snapshot : volume->snapshots())
