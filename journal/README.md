@@ -269,6 +269,7 @@ describes the present.
 - [Stored and cached IP addresses led to the wrong host](bugs/operations/exchanged-host-addresses.md)
 - [A command exited with 0 although its output was not written](bugs/operations/failed-output-exits-with-zero.md)
 - [Some findings name no server](bugs/operations/findings-without-server-names.md)
+- [The gateway's unit under a real systemd](bugs/operations/gateway-unit-under-systemd.md)
 - [`socket_group_access` had no effect in a directory that the gateway created](bugs/operations/group-cannot-reach-socket.md)
 - [`healthy` while no volume serves](bugs/operations/healthy-without-service.md)
 - [A hold-down was reported as a lack of space](bugs/operations/hold-down-reported-as-no-space.md)

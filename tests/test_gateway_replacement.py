@@ -203,6 +203,8 @@ def test_reload_names_the_new_main_process(cluster, gateway, scratch_directory):
                        env={"NOTIFY_SOCKET": path}, check=True)
         pid = int(notifications.recv(100, socket.MSG_DONTWAIT).removeprefix(b"MAINPID="))
         try:
+            assert notifications.recv(100, socket.MSG_DONTWAIT) == b"READY=1"
+            assert os.getsid(pid) != pid, "systemd does not adopt the command's own child in time"
             assert gateway.process.wait(timeout=60) == 0
             writer.pwrite(BLOCK, 0)
             gateway.start_replacement()

@@ -109,6 +109,19 @@ bool is_exiting(pid_t pid) {
          status->find("VmSize:") == std::string::npos;
 }
 
+// The protocol of sd_notify(3).
+void notify_service_manager(std::string_view message) {
+  const char* variable = std::getenv("NOTIFY_SOCKET");
+  const std::string_view path = variable != nullptr ? variable : "";
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.empty() || path.size() >= sizeof(address.sun_path)) return;
+  std::ranges::copy(path, std::begin(address.sun_path));
+  if (path.front() == '@') address.sun_path[0] = '\0';
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(sender.get(), message.data(), message.size(), 0, reinterpret_cast<sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + path.size());
+}
+
 }  // namespace
 
 Result<> launch_processes(const std::vector<LaunchRequest>& requests) {
@@ -139,33 +152,31 @@ Result<> detach_when_ready() {
   const pid_t pid = fork();
   if (pid < 0) return make_file_error("fork", "this process");
   if (pid == 0) {
-    setsid();
+    // Forks again, so that systemd adopts the daemon before notify_main_process. If the main
+    // process was not its child then, systemd stops it with SIGKILL right after SIGTERM.
+    const pid_t intermediate_pid = setsid();
+    const pid_t daemon_pid = fork();
+    if (daemon_pid < 0) return make_file_error("fork", "this process");
+    if (daemon_pid > 0) _exit(EXIT_SUCCESS);
+    while (getppid() == intermediate_pid) std::this_thread::sleep_for(1ms);
     detach_descriptor = ends[1];
     return {};
   }
   close(ends[1]);
+  waitpid(pid, nullptr, 0);
   char byte = 0;
   _exit(read(read_end.get(), &byte, 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 void notify_ready() {
+  notify_service_manager("READY=1");
   if (std::getenv(kReadyVariable) != nullptr) close(kReadyDescriptor);
   const FileDescriptor detach_pipe(std::exchange(detach_descriptor, -1));
   if (detach_pipe.is_open()) std::ignore = write(detach_pipe.get(), "", 1);
 }
 
-// The protocol of sd_notify(3).
 void notify_main_process() {
-  const char* variable = std::getenv("NOTIFY_SOCKET");
-  const std::string_view path = variable != nullptr ? variable : "";
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (path.empty() || path.size() >= sizeof(address.sun_path)) return;
-  std::ranges::copy(path, std::begin(address.sun_path));
-  if (path.front() == '@') address.sun_path[0] = '\0';
-  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const std::string message = fmt::format("MAINPID={}", getpid());
-  sendto(sender.get(), message.data(), message.size(), 0, reinterpret_cast<sockaddr*>(&address),
-         offsetof(sockaddr_un, sun_path) + path.size());
+  notify_service_manager(fmt::format("MAINPID={}", getpid()));
 }
 
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_path) {

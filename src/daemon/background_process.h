@@ -34,12 +34,11 @@ struct LaunchRequest {
 // Returns when each process is ready or has exited, or after a timeout.
 Result<> launch_processes(const std::vector<LaunchRequest>& requests);
 
-// Forks, and returns only in the child. The parent exits with 0 once the child calls notify_ready,
-// or with 1 if the child exits before that. Call it before any thread starts.
+// Returns only in a new, orphaned process. The caller exits with 0 once that calls notify_ready, or
+// with 1 if it exits before. Call it before any thread starts.
 Result<> detach_when_ready();
 
-// Tells launch_processes or detach_when_ready that this daemon has started. Does nothing in other
-// processes.
+// Tells launch_processes, detach_when_ready or systemd that this daemon has started.
 void notify_ready();
 // Tells systemd that this process is now the main one of its unit. Does nothing outside a unit.
 void notify_main_process();
