@@ -16,7 +16,7 @@ Four scripts had shown the faults of 0.3.0. Each starts a local cluster on tmpfs
 
 ## A slow disk and a lossy link among 30 servers
 
-`scenarios/slow-servers.toml` ran with three fresh seeds on ext4, on a machine with 32 cores whose only other load was four simulations. Every promise was kept.
+`scenarios/slow-servers.toml` ran with three fresh seeds, with ext4 on loop devices in memory, on a machine with 32 cores whose only other load was four simulations. Every promise was kept.
 
 | seed | write p99 from 90 to 120 s after the faults, ms: affected; other volumes | within 1.2 times | longest stall, s |
 | --- | --- | --- | --- |
