@@ -181,6 +181,7 @@ describes the present.
 - [A detach waited behind a partial write of a damaged block](bugs/clients/detach-waits-for-a-repair.md)
 - [libnbd's shutdown discarded the reads before its `DISC`](bugs/clients/disconnect-discards-split-read.md)
 - [The gateway aborted when it would log export_needs_tag](bugs/clients/export-needs-tag-abort.md)
+- [A fenced vhost-user guest got no error](bugs/clients/fenced-vhost-user-guest-waits.md)
 - [Writes of two connections changed their order while the volume attached](bugs/clients/first-write-order.md)
 - [A killed client with a full buffer kept its limited volume](bugs/clients/killed-client-with-a-full-buffer.md)
 - [libnbd refused the unaligned requests that the manual allows](bugs/clients/libnbd-refuses-unaligned-requests.md)
@@ -313,6 +314,7 @@ describes the present.
 - [A fill rebuilt its first frame without end](bugs/recovery/fill-first-frame-livelock.md)
 - [A fill skipped a frame that its target had refused](bugs/recovery/fill-skips-refused-frame.md)
 - [A frozen source exceeds a lowered budget (open)](bugs/recovery/frozen-source-budget.md)
+- [Imports exceed the budget of their source's server](bugs/recovery/imports-exceed-source-budget.md)
 - [A rebalancing move swapped the roles without end](bugs/recovery/move-swaps-roles-without-end.md)
 - [Writes hung after three temporary buddies](bugs/recovery/no-fourth-temporary-buddy.md)
 - [A quiet volume's write to a temporary buddy waited behind every busy volume](bugs/recovery/quiet-volume-waits-for-the-window.md)
@@ -353,6 +355,7 @@ describes the present.
 
 ## Bugs: restore
 
+- [After a restore, the API denied a snapshot that still existed](bugs/restore/api-denies-unreported-snapshot.md)
 - [A backup of an accidental new cluster replaced the lost cluster's only backup](bugs/restore/backup-replaces-that-of-a-lost-cluster.md)
 - [`control backup` replaced links, and wrote through an existing partial file](bugs/restore/backup-writes-through-links.md)
 - [A running guest read a volume of another cluster](bugs/restore/client-follows-another-cluster.md)
@@ -486,6 +489,7 @@ describes the present.
 - [The drill could pass with a broken promise](bugs/testing/drill-passes-a-broken-promise.md)
 - [No fuzzer covered requests or HTTP](bugs/testing/fuzzers-omit-requests-and-http.md)
 - [Tests of known misses could not fail](bugs/testing/known-miss-has-no-limit.md)
+- [A schedule with one slow disk never converged](bugs/testing/lone-slow-disk-fails-convergence.md)
 - [The independent check counted QEMU's backoff as a stall](bugs/testing/qemu-backoff-counts-as-stall.md)
 - [The rebuild's share of a network is within one run's noise](bugs/testing/rebuild-share-noise.md)
 - [The independent check sometimes missed a deleted volume's final read](bugs/testing/recorder-runs-after-its-pause.md)

@@ -2,6 +2,7 @@
 
 #include "client/snapshot_client.h"
 #include "rpc/lineage.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/cell_fixture.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/schedule.h"
@@ -183,6 +184,21 @@ TEST_F(ImportTest, StaysWithinEachBudget) {
     ASSERT_TRUE(source.execute_request(make_delete_request(kTemplateName)));
     imports.create_template();
   }
+}
+
+TEST_F(ImportTest, OfTwoCellsStayWithinTheBudgetOfTheSourceServer) {
+  set_budget(kSlowBudget);
+  const auto sent_bytes = std::make_shared<uint64_t>(0);
+  source.get_frame_monitor().add_observer([sent_bytes](const ObservedFrame& frame) {
+    if (frame.type == ClientReply::kType) *sent_bytes += frame.payload.size();
+  });
+  for (SimulatedCluster* cell : {&cells.get_root(), &target})
+    ASSERT_TRUE(cell->execute_request(imports.get_import_request()));
+  ASSERT_TRUE(cells.run_until([&] { return *sent_bytes > 0; }));
+  cells.run_for(10s);
+  EXPECT_GT(*sent_bytes, 5 * kSlowBudget);
+  check_known_miss(*sent_bytes, 10 * kSlowBudget, 2,
+                   "each importing cell leases its rate without the source's cell");
 }
 
 TEST_F(ImportTest, ContinuesThroughFailoversOnBothSides) {
