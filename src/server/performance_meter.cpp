@@ -95,6 +95,7 @@ void PerformanceMeter::collect_metrics(MetricList& metrics) const {
         to_seconds(window->service_times.get_median()), labels);
   }
   std::vector<double> round_trips;
+  round_trips.reserve(links_.size());
   for (const auto& [peer, window] : links_)
     round_trips.push_back(to_seconds(window.round_trips.get_median()));
   std::ranges::sort(round_trips);

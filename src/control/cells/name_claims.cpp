@@ -300,6 +300,7 @@ bool NameClaims::decide_tentative_names(const proto::CellReport& report,
 
 void NameClaims::add_findings(proto::ClusterStatus& status) const {
   std::vector<std::string> names;
+  names.reserve(ambiguous_names_.size());
   for (const auto& [name, cell] : ambiguous_names_)
     names.push_back(fmt::format("'{}' (cell {})", name, cell));
   if (names.empty()) return;
