@@ -123,7 +123,9 @@ TEST_P(StormTest, BacklogClearsAfterEveryDiskAndTheLogTookSeconds) {
                                  /*timeout=*/5s + kStallBound));
 }
 
-TEST_P(StormTest, LoadAboveTheCapacityOfLossyLinksCausesNoReconfiguration) {
+using SaturatedLinkTest = StormTest;
+
+TEST_P(SaturatedLinkTest, LoadAboveTheCapacityOfLossyLinksCausesNoReconfiguration) {
   saturate_lossy_links(300 * kKiB);
   run_load(18s);
   expect_backlog_to_clear();
@@ -131,7 +133,7 @@ TEST_P(StormTest, LoadAboveTheCapacityOfLossyLinksCausesNoReconfiguration) {
                    "a pair with a backlog moves to a link that is about to be saturated too");
 }
 
-TEST_P(StormTest, ZoneOutageThatSaturatesLossyLinksChangesEachPairOnce) {
+TEST_P(SaturatedLinkTest, ZoneOutageThatSaturatesLossyLinksChangesEachPairOnce) {
   saturate_lossy_links(500 * kKiB);
   run_load(3s);
   const uint64_t expected_count = count_configurations() + isolate_zone();
@@ -176,6 +178,8 @@ TEST_P(StormTest, RetransmittedRepliesAndHeartbeatsCauseNoReconfiguration) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StormTest, testing::Values(1, 2));
+// Seed 11 shows the known misses.
+INSTANTIATE_TEST_SUITE_P(Seeds, SaturatedLinkTest, testing::Values(1, 2, 11));
 
 }  // namespace
 }  // namespace buddy
