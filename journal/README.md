@@ -317,6 +317,7 @@ describes the present.
 - [Imports exceed the budget of their source's server](bugs/recovery/imports-exceed-source-budget.md)
 - [A rebalancing move swapped the roles without end](bugs/recovery/move-swaps-roles-without-end.md)
 - [Writes hung after three temporary buddies](bugs/recovery/no-fourth-temporary-buddy.md)
+- [A zone's outage can saturate one server's processor](bugs/recovery/outage-saturates-one-processor.md)
 - [A quiet volume's write to a temporary buddy waited behind every busy volume](bugs/recovery/quiet-volume-waits-for-the-window.md)
 - [A rebuild waited although the cluster had space](bugs/recovery/rebuild-fits-no-disk.md)
 - [A rebuild ignored the only disk with space](bugs/recovery/rebuild-ignores-partial-copy.md)

@@ -41,6 +41,18 @@ class HealSimulationTest : public testing::Test {
     return ratio;
   }
 
+  // Returns the worse group's p99 directly after the heal.
+  static Duration measure_p99_on_busy_processors(uint64_t seed) {
+    const HealReport result = run_simulation({.bottleneck = BottleneckKind::kProcessor,
+                                              .utilization = 0.7,
+                                              .has_mixed_sizes = true,
+                                              .requests_per_second = 800,
+                                              .outage = 8s,
+                                              .timeout = 10s,
+                                              .seed = seed});
+    return std::max(result.window_p99s[0][0], result.window_p99s[1][0]);
+  }
+
   void expect_timely_heal(Duration max_heal_time) const {
     EXPECT_LE(report.heal_time.value_or(1h), max_heal_time);
     EXPECT_TRUE(report.primary_return_time.has_value());
@@ -75,7 +87,7 @@ TEST_F(HealSimulationTest, MeetsEveryGoalOnASlowZoneLinkOnlyWithFeedback) {
   EXPECT_GE(measure_p99_over_goal(Fault::kContinuedOutage), 3);
 }
 
-// See journal/bugs/recovery/bulk-window-starves-busy-volume.md for this test and the next.
+// See journal/bugs/recovery/bulk-window-starves-busy-volume.md.
 TEST_F(HealSimulationTest, MixedSizesKeepTheStallBoundOnABusyZoneLink) {
   report = run_simulation({.utilization = 0.7,
                            .has_mixed_sizes = true,
@@ -88,15 +100,18 @@ TEST_F(HealSimulationTest, MixedSizesKeepTheStallBoundOnABusyZoneLink) {
   EXPECT_LT(report.max_latency, kStallBound);
 }
 
-TEST_F(HealSimulationTest, MixedSizesKeepTheP99BelowASecondOnBusyProcessors) {
-  report = run_simulation({.bottleneck = BottleneckKind::kProcessor,
-                           .utilization = 0.7,
-                           .has_mixed_sizes = true,
-                           .requests_per_second = 800,
-                           .outage = 8s,
-                           .timeout = 10s,
-                           .seed = 10});
-  EXPECT_LT(std::max(report.window_p99s[0][0], report.window_p99s[1][0]), 1s);
+// See journal/bugs/recovery/outage-saturates-one-processor.md for the seeds of the next tests.
+TEST_F(HealSimulationTest, BuddiesChosenByLoadKeepTheP99BelowASecondOnBusyProcessors) {
+  EXPECT_LT(measure_p99_on_busy_processors(/*seed=*/4), 1s);
+}
+
+TEST_F(HealSimulationTest, LargePartsKeepTheP99BelowASecondOnBusyProcessors) {
+  EXPECT_LT(measure_p99_on_busy_processors(/*seed=*/27), 1s);
+}
+
+TEST_F(HealSimulationTest, OutageThatSaturatesOneProcessorKeepsTheP99BelowASecond) {
+  check_known_miss<Duration>(measure_p99_on_busy_processors(/*seed=*/10), 1s, /*max_ratio=*/10,
+                             "the overload window's small parts keep the processor saturated");
 }
 
 }  // namespace

@@ -48,4 +48,4 @@ seconds, from one run each:
 
 At the demand alone, a backlog never clears. Twice the demand raised the worst p99 of those three runs by 6 to 48%, and a queue of 100 ms by 48 to 150%.
 
-**Tests.** `HealSimulationTest.MixedSizes*`, one for each cause.
+**Tests.** `HealSimulationTest.MixedSizes*` for the second cause, and [others](outage-saturates-one-processor.md) for the first.
