@@ -53,6 +53,8 @@ class CellSchedule {
       RETURN_IF_ERROR(cells_.get_verdict());
       RETURN_IF_ERROR(restore_service(cell));
     }
+    // Another cell's last request may have reached the root after the root's own turn.
+    RETURN_IF_ERROR(resume_recopy(cells_.get_root()));
     cells_.run_for(StallChecker::kStallBound + 1s);
     for (SimulatedCluster& cell : cells_.get_cells()) admit_empty_disks(cell);
     if (lineage_) RETURN_IF_ERROR(lineage_->finish());

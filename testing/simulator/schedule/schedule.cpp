@@ -243,15 +243,18 @@ Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& serve
   }
 }
 
+Result<> resume_recopy(SimulatedCluster& cluster) {
+  if (cluster.get_state().settings.server_bytes_per_second() != 0) return {};
+  return cluster.execute_request(make_budget_request(kConvergenceBudget)).map([](const auto&) {});
+}
+
 Result<> restore_service(SimulatedCluster& cluster) {
   for (SimulatedProcess* process : cluster.list_processes()) process->start();
   repair_outlier_disks(cluster);
   if (!finish_pending_requests(cluster)) {
     return make_violation("convergence: an administrative request is never answered");
   }
-  if (cluster.get_state().settings.server_bytes_per_second() == 0) {
-    RETURN_IF_ERROR(cluster.execute_request(make_budget_request(kConvergenceBudget)));
-  }
+  RETURN_IF_ERROR(resume_recopy(cluster));
   add_missing_capacity(cluster);
   for (const SimulatedServer& server : cluster.get_servers()) {
     const auto record = cluster.get_state().servers.find(server.get_name());

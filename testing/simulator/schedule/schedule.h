@@ -56,6 +56,8 @@ Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& serve
 // What an operator does after an incident: finishes the pending commands, makes sure that re-copy
 // is not paused and has space, removes the destroyed servers, and returns the others to service.
 Result<> restore_service(SimulatedCluster& cluster);
+// The part of that which replaces a budget of 0.
+Result<> resume_recopy(SimulatedCluster& cluster);
 
 // Builds the cluster that `seed` selects, runs a workload under faults, repairs them, and requires
 // convergence.
