@@ -50,9 +50,10 @@ def measure_restart(cluster: Cluster, load_seconds: float) -> None:
         idle_start_nanoseconds = time.time_ns()
         time.sleep(IDLE_SECONDS)
         periods = [Period("none", idle_start_nanoseconds, time.time_ns(), 0)]
-        # The gateway's step would otherwise include the return of the last servers.
-        names = [entry["name"] for entry in json.loads(cluster.control("ps", "--json"))]
-        periods += restart_processes(cluster, *set(names) - {GATEWAY_NAME})
+        # A step after the servers would include the return of the last ones.
+        names = [entry["name"] for entry in json.loads(cluster.control("ps", "--json"))
+                 if entry["role"] not in ("gateway", "api")]
+        periods += restart_processes(cluster, *names)
         periods += restart_processes(cluster, GATEWAY_NAME)
         if time.time() > start_time + load_seconds:
             raise BenchmarkError(f"the restart took longer than --seconds {load_seconds}")
