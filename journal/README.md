@@ -63,6 +63,7 @@ describes the present.
 - [The NBD gateway: memory, reconnects and a real guest](decisions/nbd-gateway.md)
 - [Making the schedules find the restart proof's defects](decisions/old-image-faults.md)
 - [A restore continues one history](decisions/one-history-per-restore.md)
+- [The outage runs of 0.4.0](decisions/outage-runs-0.4.0.md)
 - [Overload](decisions/overload.md)
 - [Packets that serve no request](decisions/packet-census.md)
 - [Two copies are never on one host](decisions/physical-hosts.md)
@@ -326,6 +327,7 @@ describes the present.
 - [The planner repeated a rejoin over a cut link without end](bugs/recovery/rejoin-behind-cut-link.md)
 - [Background repairs ignored the re-copy budget](bugs/recovery/repairs-outside-the-budget.md)
 - [A replay falls to 16 KiB/s when its path becomes longer](bugs/recovery/replay-behind-longer-path.md)
+- [A throttled disk was confirmed late, or never](bugs/recovery/slow-reads-and-writes-cancel.md)
 - [Retransmissions and small packets exceeded the re-copy budget](bugs/recovery/uncharged-retransmissions.md)
 - [A drain kept a target behind a link that dropped large packets](bugs/recovery/undelivered-fill-counts-as-progress.md)
 - [A copy was released while its intact block was unreadable](bugs/recovery/unreadable-source-is-released.md)

@@ -30,18 +30,29 @@ void record_deviation(size_t indicator, const Comparison& comparison, Server& se
   server.deviation.set_peer_value(static_cast<float>(comparison.peer_value));
 }
 
+// A disk at a rate limit delays its reads and its writes in turn, as its load changes. So a normal
+// rating of one must not cancel the score of the other.
+Rating get_scored_rating(const ServerComparison& comparison, size_t indicator) {
+  if (indicator != proto::INDICATOR_DISK_WRITE && indicator != proto::INDICATOR_DISK_READ)
+    return comparison[indicator].rating;
+  return std::max(comparison[proto::INDICATOR_DISK_WRITE].rating,
+                  comparison[proto::INDICATOR_DISK_READ].rating);
+}
+
 // Returns whether the server is a confirmed outlier right now. A slow processor also delays the
 // disk's completions, so the first such indicator is the cause.
 bool update_scores(const Observation& observation, bool is_disrupted, Server& server) {
   bool is_confirmed = false;
   for (size_t indicator = 0; indicator < kIndicatorCount; ++indicator) {
     const Comparison& comparison = observation.comparison[indicator];
+    const Rating rating = get_scored_rating(observation.comparison, indicator);
     Duration& score = server.scores[indicator];
-    if (comparison.rating <= Rating::kNormal)
+    if (rating <= Rating::kNormal)
       score = std::max(score - OutlierTracker::kUpdateInterval, Duration::zero());
-    if (comparison.rating != Rating::kOutlier || is_disrupted) continue;
+    if (rating != Rating::kOutlier || is_disrupted) continue;
     score = std::min(score + OutlierTracker::kUpdateInterval, kConfirmationTimes[indicator]);
-    if (score < kConfirmationTimes[indicator] || is_confirmed) continue;
+    if (score < kConfirmationTimes[indicator] || comparison.rating != rating || is_confirmed)
+      continue;
     is_confirmed = true;
     record_deviation(indicator, comparison, server);
   }

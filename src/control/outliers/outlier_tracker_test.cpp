@@ -49,6 +49,18 @@ TEST_F(OutlierTrackerTest, ShortEpisodesNeverAddUp) {
   }
 }
 
+TEST_F(OutlierTrackerTest, DiskThatIsSlowInReadsAndWritesInTurnIsConfirmed) {
+  ServerComparison& comparison = observations[0].comparison;
+  comparison[proto::INDICATOR_DISK_READ] = {Rating::kOutlier, 0.02, 0.001};
+  for (int round = 0; round < 2; ++round) {
+    std::swap(comparison[proto::INDICATOR_DISK_READ], comparison[proto::INDICATOR_DISK_WRITE]);
+    ASSERT_EQ(get_state(), kNormal);
+    run_for(15s);
+  }
+  EXPECT_EQ(get_state(), kSuspect);
+  EXPECT_EQ(tracker.get_server(0).deviation.indicator(), proto::INDICATOR_DISK_READ);
+}
+
 TEST_F(OutlierTrackerTest, SuspectReturnsOnlyAfterAWholeTestUnderLoad) {
   set_rating(0, Rating::kOutlier);
   EXPECT_EQ(wait_for_state(kSuspect), 30s);
