@@ -201,11 +201,14 @@ def test_commands_do_not_deny_a_later_volume_of_absent_servers(create_cluster):
     assert not any("does not exist" in error for error in errors)
 
 
-def test_api_does_not_deny_a_snapshot_that_only_absent_servers_know(create_cluster):
+def test_snapshots_of_the_backup_are_not_reported_as_current(create_cluster):
     cluster = create_cluster("--servers", 3)
     api = Api(cluster)
     volume = api.create_volume("disk")
+    group = {"snapshots": [{"volume": "disk", "volume_id": volume["id"], "name": "deleted"}]}
+    api.call("POST", "/snapshot-groups", group)
     backup = back_up_control_plane(cluster)
+    cluster.run("snapshot", "delete", "disk@deleted")
     path = "/volumes/disk/snapshots/later"
     snapshot = api.call("PUT", path, {"volume_id": volume["id"]})
     destroy_control_plane(cluster)
@@ -217,3 +220,5 @@ def test_api_does_not_deny_a_snapshot_that_only_absent_servers_know(create_clust
     assert [api.send("GET", path).code, api.send("GET", "/volumes/disk/snapshots").code,
             api.send("DELETE", path, id=snapshot["id"]).code] == [
         "unavailable", "unavailable", "failed_precondition"]
+    assert api.send("POST", "/snapshot-groups", group).code == "unavailable"
+    assert "are unknown" in cluster.run_failing("snapshot", "list", "disk")

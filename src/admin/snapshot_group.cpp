@@ -79,6 +79,8 @@ void SnapshotGroupCreation::check_names() {
   bool is_one_group = first != nullptr && !first->group_id().empty();
   Result<> result;
   for (const Member& member : members_) {
+    if (const Result<> known = check_snapshots_known(member.description); !known)
+      return callback_(tl::unexpected(known.error()));
     const proto::SnapshotDescription* existing = member.find_snapshot();
     is_one_group = is_one_group && existing != nullptr && existing->group_id() == first->group_id();
     if (existing != nullptr && existing->is_pending()) {

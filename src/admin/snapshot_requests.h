@@ -1,6 +1,6 @@
 #pragma once
 
-// The administrative requests about snapshots. Each function fails unless `path` is VOLUME@NAME.
+// The administrative requests about snapshots. A function fails unless its `path` is VOLUME@NAME.
 
 #include <chrono>
 #include <string>
@@ -15,6 +15,14 @@ namespace buddy {
 
 // A rollback rewrites every changed block.
 inline constexpr Duration kRollbackTimeout = 24h;
+
+// An unconfirmed volume lists the snapshots of its backup.
+inline Result<> check_snapshots_known(const proto::VolumeDescription& volume) {
+  if (volume.reason() != kUnconfirmedReason) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the snapshots of volume '{}' are unknown, because it is {}", volume.name(),
+                    kUnconfirmedReason);
+}
 
 inline Result<proto::SnapshotName> parse_snapshot_name(const std::string& path) {
   const std::optional<SnapshotPath> names = split_snapshot_path(path);

@@ -2,7 +2,6 @@
 
 #include "admin/snapshot_requests.h"
 #include "api/operations.h"
-#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -14,13 +13,10 @@ std::string get_snapshot_path(const ApiCall& call) {
          call.parameters["snapshot"].get<std::string>();
 }
 
-// An unconfirmed volume lists the snapshots of its backup.
 Result<proto::VolumeDescription> fetch_confirmed_volume(const ApiCall& call) {
   auto volume = call.client.show_volume(call.parameters["volume"]);
-  if (!volume || volume->reason() != kUnconfirmedReason) return volume;
-  return make_error(ErrorCode::kUnavailable,
-                    "the snapshots of volume '{}' are unknown, because it is {}", volume->name(),
-                    kUnconfirmedReason);
+  RETURN_IF_ERROR(volume.and_then(check_snapshots_known));
+  return volume;
 }
 
 // Empty if the volume has no such snapshot.

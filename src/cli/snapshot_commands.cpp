@@ -192,6 +192,7 @@ class ListCommand : public AdminCommand {
     request.mutable_show_volume()->set_name(name_);
     const auto reply = call(request);
     RETURN_IF_ERROR(reply);
+    RETURN_IF_ERROR(check_snapshots_known(reply->volume()));
     if (is_json()) {
       print_json(convert_to_json(reply->volume())["snapshots"]);
       return {};

@@ -262,6 +262,7 @@ std::vector<Snapshot> Client::list_snapshots(const std::string& volume_name) {
   request.mutable_show_volume()->set_name(check_name(volume_name));
   const proto::AdminReply reply =
       get_value_or_throw(thread_->connect_admin_client()->call(request));
+  get_value_or_throw(check_snapshots_known(reply.volume()));
   std::vector<Snapshot> snapshots;
   for (const proto::SnapshotDescription& snapshot : reply.volume().snapshots()) {
     if (snapshot.is_pending()) continue;

@@ -7,4 +7,8 @@ its `DELETE`, but the API then looked for the snapshot, as it does after a concu
 
 **Fix.** The API draws no conclusion from the snapshots of an unconfirmed volume. A `GET` gets 503, and a `DELETE` the leader's refusal.
 
-**Test.** `test_api_does_not_deny_a_snapshot_that_only_absent_servers_know`.
+That first fix missed three other readers of the list. A repeated `POST /v1/snapshot-groups` got 200 for a group that had been deleted after the backup, and
+`snapshot list VOLUME` and the library's `list_snapshots` returned the backup's list. All now share `check_snapshots_known`. `volume show` still prints
+that list, beside the reason why the volume is unavailable.
+
+**Test.** `test_snapshots_of_the_backup_are_not_reported_as_current`.
