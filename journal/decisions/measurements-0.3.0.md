@@ -49,3 +49,22 @@ With 32 snapshots, random 4 KiB reads run at 0.94 to 1.07 times their rate witho
 
 100 clones that are requested at once take at most 0.55 s each. Reading 16 MiB from each takes 4.0 s, during which the
 write p99 of another volume on the image's primary rises from 0.8-1.0 ms to 6.6-7.8 ms.
+
+## The same measures on 0.4.0
+
+They ran again at `e7cc0e98`, three times each, on another idle machine of that type. docs/performance.md has the results. The runs did not
+alternate with an earlier version, and the host's speed drifts by 20%, so only large differences say anything. None was profiled.
+
+| figure | earlier | 0.4.0, each run |
+| --- | --- | --- |
+| `tail`, write p99, ms | 4.9 | 6.4, 7.2, 7.4 |
+| `scaling`, thousands of writes/s with 3 servers | 211 (0.1.0) | 132, 128, 129 |
+| The same with 12 servers | 527 (0.1.0) | 354, 330, 315 |
+| `scaling`, thousands of reads/s with 3 servers | 398 (0.1.0) | 282, 277, 296 |
+| The same with 12 servers | 887 (0.1.0) | 1,091, 959, 1,007 |
+| `fill`, MiB/s | 788 (0.1.0) | 701, 570, 541 |
+| `snapshot create` of 1 GiB, ms | 19-23 | 33, 48, 41 |
+| The slowest of 100 clones, s | 0.55 | 0.71, 1.00, 0.93 |
+
+`restart` printed a log of 0 to 1 MiB, where 0.1.0 had 497 MiB. It reads that metric only after the restart, so these runs do not show how long the
+log was at the kill. The manual therefore no longer says that the logs were full.
