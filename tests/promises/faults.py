@@ -11,7 +11,7 @@ from pathlib import Path
 
 from budget_windows import LOWERING_SECONDS, WINDOW_SECONDS
 from check import STALL_BOUND_SECONDS
-from harness import BUDDY, wait_until
+from harness import wait_until
 from private_gateway import PrivateGateway
 from private_network import ROUTER_ADDRESS, run_tool
 from recorders import stop_recorders, wait_for_results
@@ -31,10 +31,16 @@ CLOCK_DRIFT = 0.04
 # The dynamic linker expands $LIB.
 FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
 FAULTS = {}
+COMBINED_FAULTS = {}  # These need `run.py --combined`.
 
 
 def register_fault(function):
     FAULTS[function.__name__] = function
+    return function
+
+
+def register_combined_fault(function):
+    COMBINED_FAULTS[function.__name__] = function
     return function
 
 
@@ -62,7 +68,8 @@ def disable_rebalancing(testbed):
 
 def kill_cluster(testbed):
     testbed.cluster.send_signal(signal.SIGKILL, *testbed.processes)
-    testbed.guest_gateway.stop(signal.SIGKILL)
+    for gateway in testbed.standing_gateways:
+        gateway.stop(signal.SIGKILL)
     testbed.cluster.kill(*testbed.processes)
 
 
@@ -140,8 +147,8 @@ def partition_primary_with_client(testbed, volume):
 def restart_with_clock_rate(testbed, rate, *names):
     testbed.cluster.stop(*names)
     environment = [f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=+0 x{rate}"] if rate != 1 else []
-    run_tool("env", *environment, BUDDY, "cluster", "start", "--dir", testbed.cluster.directory,
-             *names)
+    run_tool("env", *environment, testbed.cluster.choose_executable(), "cluster", "start", "--dir",
+             testbed.cluster.directory, *names)
     for name in names:
         maps = Path(f"/proc/{testbed.cluster.get_processes()[name]['pid']}/maps").read_text()
         assert ("libfaketime" in maps) == (rate != 1), f"{name} does not run at clock rate {rate}"
@@ -227,7 +234,9 @@ def terminate_primary(testbed):
 
 @register_fault
 def wipe_primary_and_control_member(testbed):
-    names = [testbed.choose_volume()["primary"], "controller-1", "etcd-1"]
+    names = [testbed.choose_volume()["primary"],
+             *(testbed.select_processes(role=role, cell=testbed.cell)[0]
+               for role in ("controller", "etcd"))]
     testbed.cluster.destroy(*names)
     testbed.cluster.start(*names)
 
@@ -272,7 +281,7 @@ def roll_back_member_without_partner(testbed):
 
 @register_fault
 def roll_back_etcd_member(testbed):
-    roll_back_process(testbed, "etcd-2")
+    roll_back_process(testbed, testbed.select_processes(role="etcd", cell=testbed.cell)[1])
 
 
 @register_fault
@@ -347,7 +356,7 @@ def restart_gateway(testbed):
 @register_fault
 def attach_competing_clients(testbed):
     volumes = [testbed.nbd_volumes[0], testbed.native_volumes[0]]
-    with PrivateGateway(testbed.cluster) as gateway:
+    with PrivateGateway(testbed) as gateway:
         nbd_options = ["--nbd", gateway.uris["unix"], *testbed.get_token_options(gateway.name)]
         for client_options in (nbd_options, testbed.native_options):
             assert run_competitor(testbed, client_options, volumes) == 0
@@ -359,7 +368,7 @@ def force_attach(testbed):
     volumes = testbed.nbd_volumes[:3] + testbed.native_volumes[:3]
     with testbed.log_fault("other clients hold the volumes", volumes, errors=[]):
         assert run_competitor(testbed, [*testbed.native_options, "--force"], volumes) > 0
-        with PrivateGateway(testbed.cluster) as gateway:
+        with PrivateGateway(testbed) as gateway:
             options = ["--nbd", gateway.uris["unix"], *testbed.get_token_options(gateway.name),
                        "--force"]
             with (testbed.log_fault("the gateway is paused", testbed.nbd_volumes),
@@ -374,7 +383,7 @@ def kill_every_process(testbed):
         kill_cluster(testbed)
         # QEMU retries a refused connection after 1, 3, 7 and 15 s. If the cluster's start took over
         # 7 s without a gateway, that backoff alone would exceed the stall bound.
-        testbed.guest_gateway.start()
+        testbed.start_gateways()
         testbed.cluster.up()
         # The kill can tear one write on both members, and has ended the gateway that sent it.
         findings = testbed.cluster.get_status()["findings"]
@@ -391,11 +400,11 @@ def vouch_while_zone_stays_down(testbed):
                                errors=["timeout", "closed"]):
             kill_cluster(testbed)
             testbed.cluster.start(*(testbed.processes.keys() - absent))
-            testbed.guest_gateway.start()
+            testbed.start_gateways()
             released = testbed.cluster.run_json("vouch", "--force")
         time.sleep(LONG_OUTAGE_SECONDS)
         testbed.cluster.start(*absent)
-    assert len(released["etcd_members"]) == 2 and released["disks"], released
+    assert len(released["etcd_members"]) == 2 * testbed.cell_count and released["disks"], released
     # The absent zone may hold writes that were in flight.
     wait_until(lambda: all(volume["state"] == "healthy"
                            for volume in testbed.get_volumes().values()),

@@ -56,7 +56,7 @@ def expect_fencing(testbed, guests):
 def run_guests_until_fenced(testbed):
     """Yields a new gateway, new volumes and their guests."""
     volumes = testbed.add_guest_volumes()
-    with (PrivateGateway(testbed.cluster) as gateway,
+    with (PrivateGateway(testbed) as gateway,
           run_guests(testbed, gateway, volumes, "--reconnect-delay", FENCED_RECONNECT_SECONDS,
                      token_transports=ONE_TOKEN_TRANSPORT) as guests,
           expect_fencing(testbed, guests)):
@@ -73,13 +73,14 @@ def recreate_volumes(testbed, volumes):
     unforced = []
     for volume in volumes:
         testbed.snapshots.read_volume(volume)
+        next_cell = (testbed.cluster.get_volume(volume)["cell"] + 1) % testbed.cell_count
         with testbed.operations.record("delete", volume):
             if testbed.cluster.run("volume", "delete", volume, check=False).returncode == 0:
                 unforced.append(volume)
             else:
                 testbed.cluster.run("volume", "delete", volume, "--force")
         testbed.added_volumes.remove(volume)
-        testbed.cluster.create_volume(volume, "1M")
+        testbed.cluster.create_volume(volume, "1M", "--cell", next_cell)
         testbed.added_volumes.append(f"{volume}#2")
     return testbed.added_volumes[-len(volumes):], unforced
 
@@ -92,9 +93,9 @@ def hand_over_guests(testbed, is_same_gateway):
 
     volumes = testbed.add_guest_volumes()
     with contextlib.ExitStack() as stack:
-        gateway = destination_gateway = stack.enter_context(PrivateGateway(testbed.cluster))
+        gateway = destination_gateway = stack.enter_context(PrivateGateway(testbed))
         if not is_same_gateway:
-            destination_gateway = stack.enter_context(PrivateGateway(testbed.cluster))
+            destination_gateway = stack.enter_context(PrivateGateway(testbed))
         sources = stack.enter_context(run_guests(testbed, gateway, volumes, "--reconnect-delay",
                                                  SOURCE_RECONNECT_SECONDS))
         with run_destinations():
@@ -139,8 +140,8 @@ def read_while_guests_reconnect(testbed):
             token_transports=()))
 
     volumes = testbed.add_guest_volumes()
-    with (PrivateGateway(testbed.cluster) as gateway,
-          PrivateGateway(testbed.cluster) as other_gateway,
+    with (PrivateGateway(testbed) as gateway,
+          PrivateGateway(testbed) as other_gateway,
           run_guests(testbed, gateway, volumes) as guests, contextlib.ExitStack() as stack):
         with (testbed.log_fault("the guests are paused", volumes, errors=[]),
               pause_recorders(guests)):
@@ -160,7 +161,7 @@ def start_second_guests(testbed):
     The standing remote guest has a token, so new volumes get one that is unidentified.
     """
     new_volumes = testbed.add_guest_volumes()
-    with (PrivateGateway(testbed.cluster) as other_gateway,
+    with (PrivateGateway(testbed) as other_gateway,
           run_guests(testbed, testbed.guest_gateway, new_volumes,
                      token_transports=ONE_TOKEN_TRANSPORT)):
         paths = [(other_gateway, GUEST_HOSTS[0], ()), (other_gateway, GUEST_HOSTS[1], TRANSPORTS)]

@@ -7,6 +7,8 @@ import json
 import math
 from pathlib import Path
 
+from access import find_final_denials
+
 
 def is_acknowledged_write(request):
     return request["kind"] != "read" and "error" not in request
@@ -26,6 +28,7 @@ class History:
             self.add_record(Path(path))
         for volume in self.requests:
             self.postpone_standby_attaches(volume)
+        self.final_denials = find_final_denials(self)
 
     def add_record(self, path):
         with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as file:

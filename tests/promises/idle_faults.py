@@ -29,7 +29,7 @@ def run_holders(testbed):
 
     The last holder is a native client, and the others are guests.
     """
-    with disable_rebalancing(testbed), PrivateGateway(testbed.cluster) as gateway:
+    with disable_rebalancing(testbed), PrivateGateway(testbed) as gateway:
         volumes = [*testbed.add_guest_volumes(), testbed.add_volume()]
         with run_guests(testbed, gateway, volumes[:-1], *HOLDER_ARGUMENTS,
                         token_transports=ONE_TOKEN_TRANSPORT) as guests:
@@ -108,7 +108,7 @@ def partition_idle_holders_from_primaries(testbed):
 def compete_with_idle_holders(testbed):
     """The holders keep their volumes, also if one's primary is paused or cut off from it."""
     with (run_holders(testbed) as (gateway, volumes, holders),
-          PrivateGateway(testbed.cluster) as other_gateway):
+          PrivateGateway(testbed) as other_gateway):
         for fail_server in (pause_processes, partition_from_holders):
             failure = fail_server(testbed, testbed.choose_volume(volumes)["primary"])
             with fail_while_idle(testbed, holders, failure):

@@ -22,6 +22,31 @@ def format_server_options(uri):
     return f"server.type=inet,server.host={parts.hostname},server.port={parts.port or 10809}"
 
 
+class RangeLock:
+    """Makes overlapping writes wait for each other."""
+
+    def __init__(self):
+        self.write_ranges = []
+        self.condition = threading.Condition()
+
+    def lock_request(self, kind, offset_bytes, length_bytes):
+        return (contextlib.nullcontext() if kind == "read"
+                else self.lock_range(offset_bytes, offset_bytes + length_bytes))
+
+    @contextlib.contextmanager
+    def lock_range(self, start, end):
+        with self.condition:
+            self.condition.wait_for(lambda: all(other_end <= start or end <= other_start
+                                                for other_start, other_end in self.write_ranges))
+            self.write_ranges.append((start, end))
+        try:
+            yield
+        finally:
+            with self.condition:
+                self.write_ranges.remove((start, end))
+                self.condition.notify_all()
+
+
 class QemuSession:
     """One QEMU process. Unless `is_read_only`, it fails to start on a read-only export.
 
@@ -33,8 +58,7 @@ class QemuSession:
         socket_name = f"buddy-qemu-{secrets.token_hex(8)}"
         self.uri = f"nbd+unix:///?socket=%00{socket_name}"
         self.connections = threading.local()
-        self.write_ranges = []
-        self.condition = threading.Condition()
+        self.range_lock = RangeLock()
         self.process = subprocess.Popen(
             ["qemu-storage-daemon", "--blockdev",
              f"driver=nbd,node-name=disk,export={export_name},{format_server_options(uri)},"
@@ -56,22 +80,8 @@ class QemuSession:
             self.connections.session = NbdSession(self.uri, "disk")
         return self.connections.session
 
-    @contextlib.contextmanager
-    def lock_range(self, start, end):
-        with self.condition:
-            self.condition.wait_for(lambda: all(other_end <= start or end <= other_start
-                                                for other_start, other_end in self.write_ranges))
-            self.write_ranges.append((start, end))
-        try:
-            yield
-        finally:
-            with self.condition:
-                self.write_ranges.remove((start, end))
-                self.condition.notify_all()
-
     def execute(self, kind, offset_bytes, length_bytes, data=b""):
-        with (contextlib.nullcontext() if kind == "read"
-              else self.lock_range(offset_bytes, offset_bytes + length_bytes)):
+        with self.range_lock.lock_request(kind, offset_bytes, length_bytes):
             return self.get_connection().execute(kind, offset_bytes, length_bytes, data)
 
     def close(self):

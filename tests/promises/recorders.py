@@ -1,11 +1,13 @@
 """Running record.py processes."""
 
+import collections
 import contextlib
 import json
 import os
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 from harness import is_stopped, wait_until
@@ -19,16 +21,34 @@ class Recorder(subprocess.Popen):
 
     def __init__(self, path, arguments, host=None):
         self.path = path
+        self.lock = threading.Lock()
+        self.counts = collections.Counter()  # By kind and error.
+        self.counted_bytes = 0
         prefix = ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
         command = [*prefix, sys.executable, Path(__file__).with_name("record.py"), "--output", path,
                    *arguments]
-        super().__init__(list(map(str, command)), stdin=subprocess.DEVNULL, process_group=0)
+        with open(path.with_name("recorders.log"), "a") as log:
+            super().__init__(list(map(str, command)), stdin=subprocess.DEVNULL, stderr=log,
+                             process_group=0)
+
+    def update_counts(self):
+        """Reads only the new lines, because a standing recorder's file grows to many megabytes."""
+        with self.lock, contextlib.suppress(FileNotFoundError), self.path.open("rb") as file:
+            file.seek(self.counted_bytes)
+            for line in file:
+                if not line.endswith(b"\n"):
+                    break
+                entry = json.loads(line)
+                self.counts[entry["kind"], entry.get("error")] += 1
+                self.counted_bytes += len(line)
+        return list(self.counts.items())
 
     def count_results(self, kind=None, error=None):
         """Counts the entries of `kind` that have ended with `error`, or successfully."""
-        lines = self.path.read_text().split("\n")[:-1] if self.path.exists() else []
-        return sum(kind in (None, entry["kind"]) and entry.get("error") == error
-                   for entry in map(json.loads, lines))
+        return sum(count for key, count in self.update_counts() if key == (kind or key[0], error))
+
+    def count_failures(self):
+        return sum(count for (_, error), count in self.update_counts() if error)
 
 
 def wait_for_results(recorders, count, **fields):

@@ -3,6 +3,7 @@
 A snapshot counts as one read of its whole volume, and a clone or a rollback as one write of the
 snapshot's content. That read begins no earlier than the newest write that it contains, so the
 linearizability check also requires every write that was acknowledged before that one began.
+For the snapshots of a group, that is the newest write that any of them contains.
 """
 
 import itertools
@@ -36,10 +37,13 @@ def convert_to_request(operation, kind, values):
                         "session": None, "is_operation": True}
 
 
-def convert_to_read(history, operation, values):
-    contained = set(values) - {0}
-    starts = [request["start"] for request in history.requests[operation["volume"]]
-              if request.get("value") in contained]
+def convert_to_read(history, operation, contents):
+    values = contents[operation["snapshot"]]
+    starts = []
+    for name in operation.get("group", [operation["snapshot"]]):
+        contained = set(contents[name] or []) - {0}
+        starts += [request["start"] for request in history.requests[name.partition("@")[0]]
+                   if request.get("value") in contained]
     start = min(max([operation["start"], *starts]), operation["end"])
     return convert_to_request(operation, "read", values) | {"start": start}
 
@@ -66,7 +70,7 @@ def apply_snapshots(history):
             continue
         requests = history.requests.setdefault(operation["volume"], [])
         if operation["kind"] == "snapshot":
-            requests.append(convert_to_read(history, operation, values))
+            requests.append(convert_to_read(history, operation, contents))
         elif operation["kind"] in ("clone", "rollback"):
             requests.append(convert_to_request(operation, "write", values))
         elif (sector := find_unlisted_change(operation, contents[operation["earlier"]] or [],
@@ -77,4 +81,6 @@ def apply_snapshots(history):
         history.requests.pop(name, None)
     counts = {kind: len(history.list_operations(kind))
               for kind in ("snapshot", "changes", "clone", "rollback")}
+    counts["group"] = len({tuple(operation["group"]) for operation in history.operations
+                           if "group" in operation})
     return f"{read_count} reads after {counts}", violations

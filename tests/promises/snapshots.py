@@ -21,6 +21,7 @@ class SnapshotSet:
         self.testbed = testbed
         self.numbers = itertools.count(1)
         self.names = []  # The existing snapshots, oldest first.
+        self.attempts = []  # The futures of take_in_background.
 
     def find_snapshot(self, name):
         volume, _, short_name = name.partition("@")
@@ -33,7 +34,7 @@ class SnapshotSet:
         result = self.testbed.cluster.run("snapshot", "create", name, check=False)
         return name, start, None if result.returncode else time.monotonic()
 
-    def record_attempt(self, name, start, end):
+    def record_attempt(self, name, start, end, **fields):
         """A failed command may still have created its snapshot."""
         if end is None:
             wait_until(lambda: not (self.find_snapshot(name) or {}).get("is_pending"),
@@ -41,8 +42,26 @@ class SnapshotSet:
             if not self.find_snapshot(name):
                 return
         self.testbed.operations.append(kind="snapshot", volume=name.partition("@")[0], start=start,
-                                       end=end or time.monotonic(), snapshot=name)
+                                       end=end or time.monotonic(), snapshot=name, **fields)
         self.names.append(name)
+
+    def attempt_group(self, volumes):
+        """Like attempt_snapshot, but returns a list of names."""
+        number, start = next(self.numbers), time.monotonic()
+        names = [f"{volume}@{number}" for volume in volumes]
+        result = self.testbed.cluster.run("snapshot", "create", *names, check=False)
+        return names, start, None if result.returncode else time.monotonic()
+
+    def record_group(self, names, start, end):
+        """Returns the names that exist."""
+        for name in names:
+            self.record_attempt(name, start, end, group=names)
+        existing = [name for name in names if name in self.names]
+        assert existing in ([], names), f"of the group {names}, only {existing} exist"
+        return existing
+
+    def wait_for_background(self):
+        concurrent.futures.wait(self.attempts)
 
     def take_snapshot(self, volume):
         name, start, end = self.attempt_snapshot(volume)
@@ -59,12 +78,12 @@ class SnapshotSet:
 
         generator = self.testbed.random
         with concurrent.futures.ThreadPoolExecutor(1) as executor:
-            attempts = [executor.submit(attempt_after,
-                                        generator.uniform(0, MAX_SNAPSHOT_DELAY_SECONDS),
-                                        generator.choice(volumes))
-                        for _ in range(SNAPSHOTS_PER_FAULT)]
+            self.attempts = [executor.submit(attempt_after,
+                                             generator.uniform(0, MAX_SNAPSHOT_DELAY_SECONDS),
+                                             generator.choice(volumes))
+                             for _ in range(SNAPSHOTS_PER_FAULT)]
             yield
-        for attempt in attempts:
+        for attempt in self.attempts:
             self.record_attempt(*attempt.result())
         self.read_snapshots([name for name in self.names if name.partition("@")[0] in volumes])
         for volume in volumes:

@@ -3,21 +3,28 @@
 import contextlib
 import json
 import random
+import threading
 import time
 import urllib.request
 from pathlib import Path
 
 from fill_capture import FillCapture
-from harness import BUDDY, GATEWAY_NAME, MIB, Cluster, wait_until
+from harness import BUDDY, GATEWAY_NAME, MIB, NEXT_BUDDY, wait_until
+from keys import KeySet
+from mixed_cluster import MixedCluster
 from operations import OperationLog
 from private_gateway import DIRECT_CLIENTS, TRANSPORTS, PrivateGateway
 from private_network import NAMESPACE_DIRECTORY, PrivateNetwork, run_tool
 from recorders import Recorder
 from snapshots import SnapshotSet
+from vhost_user import attach_socket
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 VOLUME_SIZE = "8M"
 VOLUME_COUNT_PER_PROTOCOL = 9
+VHOST_USER_VOLUME_COUNT = 2
+SINGLE_CELL_SERVER_COUNT = 9
+SERVER_COUNT_PER_CELL = 6
 ZONES = ("zone-1", "zone-2", "zone-3")
 # No fault cuts these off from the router.
 GUEST_HOSTS = ("10.254.0.1", "10.254.0.2")
@@ -28,33 +35,51 @@ BUDGETS = {"server": MIB, "rack": 3 * MIB // 2, "zone": 2 * MIB}
 
 
 class Testbed:
-    def __init__(self, work_directory, output_directory, seed):
+    """With a `cell_count` above 1, the run is combined.
+
+    It then also has both releases, vhost-user guests, and a key for each gateway.
+    """
+
+    def __init__(self, work_directory, output_directory, seed, cell_count):
+        self.cell_count = cell_count
+        self.is_combined = cell_count > 1
+        self.cell = 0  # The faults of one control plane choose this cell's.
         self.work_directory = work_directory
         self.output_directory = output_directory
         self.random = random.Random(seed)
         self.faults = []
         self.budgets = []
         self.operations = OperationLog(output_directory / "operations.jsonl")
-        self.record_paths = [self.operations.path]
+        self.recorders = []
+        self.recorder_lock = threading.Lock()
         self.nbd_volumes = [f"nbd{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.native_volumes = [f"native{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.guest_volumes = [f"guest{index}" for index in range(len(TRANSPORTS))]
-        self.volumes = self.nbd_volumes + self.native_volumes + self.guest_volumes
-        self.snapshot_volumes = [self.nbd_volumes[0], self.native_volumes[0], self.guest_volumes[0]]
+        self.vhost_user_volumes = [f"vhost{index}"
+                                   for index in range(VHOST_USER_VOLUME_COUNT * self.is_combined)]
+        self.volumes = (self.nbd_volumes + self.native_volumes + self.guest_volumes
+                        + self.vhost_user_volumes)
+        self.snapshot_volumes = [self.nbd_volumes[0], self.native_volumes[0], self.guest_volumes[0],
+                                 *self.vhost_user_volumes[:1]]
         self.snapshots = SnapshotSet(self)
         self.guests = []  # The recorders of guest_volumes.
         self.added_volumes = []  # Those that faults create and load themselves.
-        self.cluster = Cluster(work_directory / "cluster")
-        binding_directory = work_directory / "binding"
-        run_tool(SOURCE_DIRECTORY / "build_native_binding", binding_directory)
+        self.cluster = MixedCluster(work_directory / "cluster",
+                                    [BUDDY, *[NEXT_BUDDY] * self.is_combined], seed)
+        self.keys = KeySet(self.cluster)
+        self.binding_directory = work_directory / "binding"
+        run_tool(SOURCE_DIRECTORY / "build_native_binding", self.binding_directory)
         self.nbd_options = ["--nbd", self.cluster.get_uri(""),
                             *self.get_token_options(GATEWAY_NAME)]
-        self.native_options = ["--config", self.cluster.config, "--binding", binding_directory]
+        self.native_options = ["--config", self.cluster.config, "--binding", self.binding_directory]
         self.start_cluster()
 
     def start_cluster(self):
+        server_count = (SERVER_COUNT_PER_CELL * self.cell_count if self.is_combined
+                        else SINGLE_CELL_SERVER_COUNT)
         # The hold-down would double to minutes over this many faults.
-        self.cluster.up("--no-start", "--servers", 9, "--servers-per-rack", 2,
+        self.cluster.up("--no-start", "--servers", server_count, "--servers-per-rack", 2,
+                        "--cells", self.cell_count,
                         "--network-namespaces", NAMESPACE_DIRECTORY,
                         "--set", "settings.max_hold_down_seconds=5",
                         "--set", f"gateway.direct_clients={json.dumps(DIRECT_CLIENTS)}")
@@ -68,7 +93,19 @@ class Testbed:
         for prefix in ("nbd", "native"):
             self.cluster.create_volume(prefix, VOLUME_SIZE, "--count", VOLUME_COUNT_PER_PROTOCOL)
         self.cluster.create_volume("guest", "1M", "--count", len(self.guest_volumes))
-        self.guest_gateway = PrivateGateway(self.cluster)
+        self.guest_gateway = PrivateGateway(self)
+        self.standing_gateways = [self.guest_gateway]
+        if self.is_combined:
+            self.cluster.create_volume("vhost", "1M", "--count", VHOST_USER_VOLUME_COUNT)
+            self.vhost_user_gateway = PrivateGateway(self, may_self_attach=False)
+            self.standing_gateways.append(self.vhost_user_gateway)
+
+    def start_gateways(self):
+        for gateway in self.standing_gateways:
+            gateway.start()
+
+    def get_record_paths(self):
+        return [self.operations.path, *(recorder.path for recorder in self.recorders)]
 
     def get_token_options(self, gateway_name):
         return ["--gateway", gateway_name, "--buddy", BUDDY, "--config", self.cluster.config]
@@ -92,12 +129,13 @@ class Testbed:
         self.added_volumes.append(name)
         return name
 
-    def add_guest_volumes(self):
-        """Creates a volume for each transport, and includes them in the final reads."""
+    def add_guest_volumes(self, count=len(TRANSPORTS), cell=None):
+        """Creates volumes, by default in all cells, and includes them in the final reads."""
         prefix = f"added{len(self.added_volumes)}-"
-        self.cluster.create_volume(prefix, "1M", "--count", len(TRANSPORTS))
-        self.added_volumes += [f"{prefix}{index}" for index in range(len(TRANSPORTS))]
-        return self.added_volumes[-len(TRANSPORTS):]
+        self.cluster.create_volume(prefix, "1M", "--count", count,
+                                   *([] if cell is None else ["--cell", cell]))
+        self.added_volumes += [f"{prefix}{index}" for index in range(count)]
+        return self.added_volumes[-count:]
 
     def get_names(self):
         return self.volumes + self.added_volumes
@@ -113,18 +151,23 @@ class Testbed:
         return Path(self.processes[name]["data_directory"])
 
     def get_volumes(self):
-        return {volume["name"]: volume for volume in self.cluster.run_json("volume", "list")}
+        """Omits imports, which no client can open."""
+        return {volume["name"]: volume for volume in self.cluster.run_json("volume", "list")
+                if not volume["name"].startswith("imported-")}
 
     def choose_volume(self, names=None):
         return self.cluster.get_volume(self.random.choice(names or self.volumes))
 
+    def get_leader(self, cell):
+        return self.cluster.run_json("status", "--cell", cell)["control"]["leader"]
+
     def get_leader_zone(self):
-        return self.processes[self.cluster.get_status()["control"]["leader"]]["zone"]
+        return self.processes[self.get_leader(self.cell)]["zone"]
 
     def get_etcd_leader_zone(self):
         """Returns None during an election."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for member in self.cluster.get_processes("etcd").values():
+        for member in map(self.processes.get, self.select_processes(role="etcd", cell=self.cell)):
             with opener.open(f"http://{member['metrics_address']}/metrics", timeout=30) as response:
                 if b"etcd_server_is_leader 1" in response.read():
                     return member["zone"]
@@ -147,9 +190,10 @@ class Testbed:
 
     def start_recorder(self, options, volumes, *arguments, host=None):
         """The recorder runs on `host`, or on the router."""
-        path = self.output_directory / f"record-{len(self.record_paths):03}.jsonl"
-        self.record_paths.append(path)
-        return Recorder(path, [*options, *arguments, *volumes], host)
+        with self.recorder_lock:
+            path = self.output_directory / f"record-{len(self.recorders) + 1:04}.jsonl"
+            self.recorders.append(Recorder(path, [*options, *arguments, *volumes], host))
+            return self.recorders[-1]
 
     def start_guests(self, gateway, volumes, *arguments, host=GUEST_HOSTS[0],
                      token_transports=TOKEN_TRANSPORTS):
@@ -163,14 +207,21 @@ class Testbed:
     def start_load(self, *arguments):
         self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments)
         snapshots = [self.snapshots.take_snapshot(volume) for volume in self.nbd_volumes[1:4]]
+        self.native_recorder = self.start_recorder(self.native_options, self.native_volumes,
+                                                   *arguments)
+        self.vhost_user_guests = []
+        for volume in self.vhost_user_volumes:
+            path = attach_socket(self.cluster, self.vhost_user_gateway.name, volume_name=volume)
+            self.vhost_user_guests.append(self.start_recorder(
+                ["--vhost-user", "--endpoint", path], [volume], *arguments))
         return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
                 self.start_recorder(self.nbd_options, snapshots, "--standby", *arguments),
-                self.start_recorder(self.native_options, self.native_volumes, *arguments),
-                *self.guests]
+                self.native_recorder, *self.guests, *self.vhost_user_guests]
 
     def scan_volumes(self, mode):
         self.run_scans(mode,
-                       (self.nbd_options, self.nbd_volumes + self.guest_volumes),
+                       (self.nbd_options,
+                        self.nbd_volumes + self.guest_volumes + self.vhost_user_volumes),
                        (self.native_options, self.native_volumes + self.added_volumes))
         self.snapshots.read_snapshots(self.snapshots.names)
 

@@ -1,0 +1,223 @@
+"""The faults of run.py that end attachments, while servers and leaders fail in the background.
+
+Each runs one guest per front end. In every round, the guests lose their volumes while their host
+is in another state, and guests on other front ends take over.
+"""
+
+import concurrent.futures
+import contextlib
+import signal
+
+from attached_guests import (
+    Guest,
+    choose_front_ends,
+    exempt_guests,
+    get_recorders,
+    record_denials,
+    run_hosts,
+    start_guests,
+    wait_for_progress,
+)
+from background_faults import fail_nodes_in_background
+from faults import register_combined_fault
+from guest_faults import FENCED_RECONNECT_SECONDS
+from harness import wait_until
+from orchestrator import (
+    detach_volume,
+    fence_gateway,
+    get_attachment_id,
+    repeat_command,
+    run_in_parallel,
+    send_request,
+)
+from recorders import PROGRESS_TIMEOUT_SECONDS, pause_recorders, stop_recorders, wait_for_results
+
+GUEST_ARGUMENTS = ("--reconnect-delay", FENCED_RECONNECT_SECONDS)
+
+
+def keep_host_running(_guests):
+    return contextlib.nullcontext()
+
+
+def pause_gateway(guests):
+    return guests[0].gateway.pause()
+
+
+@contextlib.contextmanager
+def kill_gateway(guests):
+    guests[0].gateway.stop(signal.SIGKILL)
+    yield
+    guests[0].gateway.start()
+
+
+@contextlib.contextmanager
+def replace_gateway(guests):
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        result = executor.submit(guests[0].gateway.replace)
+        yield
+    result.result()
+
+
+@contextlib.contextmanager
+def pause_host(guests):
+    """The library would miss its own timeout, so it keeps running."""
+    with (pause_recorders([guest.recorder for guest in guests if guest.front_end != "library"]),
+          pause_gateway(guests)):
+        yield
+
+
+HOST_STATES = (keep_host_running, pause_gateway, kill_gateway, replace_gateway, pause_host)
+
+
+@contextlib.contextmanager
+def lose_volumes(testbed, guests, host_state=keep_host_running):
+    """Yields a function for record_denials. Afterwards, the guests must get errors, and stop."""
+    def record_denial(guest, cause, is_gateway_unaware=False):
+        if is_gateway_unaware := is_gateway_unaware or host_state is kill_gateway:
+            waiting_guests.append(guest)
+        return record_denials(testbed, [guest], cause, is_gateway_unaware=is_gateway_unaware)
+
+    waiting_guests = []
+    with exempt_guests(testbed, guests, f"the guest loses its volume ({host_state.__name__})",
+                       ["closed"] * (host_state is kill_gateway)):
+        with host_state(guests):
+            yield record_denial
+        recorders = [guest.recorder for guest in guests
+                     if not (guest in waiting_guests and guest.front_end == "vhost-user")]
+        counts = [recorder.count_failures() for recorder in recorders]
+        for recorder, count in zip(recorders, counts):
+            wait_until(lambda: recorder.count_failures() > count + 3,
+                       f"{recorder.path.name} gets errors", PROGRESS_TIMEOUT_SECONDS)
+        stop_recorders(get_recorders(guests))
+
+
+def read_volumes(testbed, volumes):
+    testbed.run_scans("read-all", (testbed.nbd_options, volumes))
+
+
+def run_rounds(testbed, take_over):
+    """`take_over(testbed, guests, other_gateway, host_state)` returns the next guests."""
+    with run_hosts(testbed) as (volumes, gateways), fail_nodes_in_background(testbed, volumes):
+        guests = start_guests(testbed, volumes, gateways[0], *GUEST_ARGUMENTS)
+        for host_state in testbed.random.sample(HOST_STATES, len(HOST_STATES)):
+            gateways.reverse()
+            guests = take_over(testbed, guests, gateways[0], host_state)
+
+
+def detach_and_attach(testbed, guests, gateway, host_state):
+    """The next attachments reuse the names, and outlast late requests for the former ones."""
+    def detach_guest(guest):
+        identifier = get_attachment_id(testbed, guest.volume, guest.name)
+        with record_denial(guest, "detach"):
+            detach_volume(testbed, guest.volume, guest.name)
+        return identifier
+
+    volumes = [guest.volume for guest in guests]
+    with lose_volumes(testbed, guests, host_state) as record_denial:
+        identifiers = run_in_parallel(detach_guest, guests)
+        read_volumes(testbed, volumes)
+    read_volumes(testbed, volumes)
+    successors = start_guests(testbed, volumes, gateway, *GUEST_ARGUMENTS, name="vm")
+    for guest, identifier in zip(guests, identifiers):
+        send_request(testbed, "DELETE", f"/volumes/{guest.volume}/attachments/vm", id=identifier)
+    wait_for_progress(successors)
+    return successors
+
+
+def fence_and_attach(testbed, guests, gateway, host_state):
+    volumes = [guest.volume for guest in guests]
+    with lose_volumes(testbed, guests, host_state) as record_denial:
+        with contextlib.ExitStack() as stack:
+            for guest in guests:
+                stack.enter_context(record_denial(guest, "fence", is_gateway_unaware=True))
+            fence_gateway(testbed, guests[0].gateway.name)
+        read_volumes(testbed, volumes)
+    read_volumes(testbed, volumes)
+    return start_guests(testbed, volumes, gateway, *GUEST_ARGUMENTS)
+
+
+def replace_attachments(testbed, guests, gateway, host_state):
+    def replace_guest(pair):
+        guest, front_end = pair
+        with record_denial(guest, "replacement"):
+            successor = Guest(testbed, guest.volume, gateway, front_end, *GUEST_ARGUMENTS,
+                              replace=guest.name)
+        return successor.start()
+
+    # The successor of this guest loads the added range too.
+    volume = testbed.cluster.get_volume(testbed.random.choice(guests).volume)
+    repeat_command(testbed, "volume", "resize", volume["name"], "--size",
+                   volume["size_bytes"] + 129 * 512)
+    with lose_volumes(testbed, guests, host_state) as record_denial:
+        successors = run_in_parallel(replace_guest, list(zip(guests, choose_front_ends(testbed))))
+        wait_for_progress(successors)
+    wait_for_progress(successors)
+    return successors
+
+
+def start_destinations(testbed, sources, gateway):
+    destinations = run_in_parallel(
+        lambda pair: Guest(testbed, pair[0].volume, gateway, pair[1], *GUEST_ARGUMENTS, "--standby",
+                           migrate_from=pair[0].name).start(),
+        list(zip(sources, choose_front_ends(testbed))))
+    wait_for_progress(destinations, "read")
+    wait_for_progress(sources)
+    return destinations
+
+
+def complete_migrations(testbed, sources, gateway, host_state):
+    """The destination becomes the writer by its first write, or by the source's detach."""
+    def complete_migration(pair):
+        source, destination = pair
+        is_detached_first = testbed.random.random() < 0.5
+        with record_denial(source, "migration", is_gateway_unaware=not is_detached_first):
+            if is_detached_first:
+                detach_volume(testbed, source.volume, source.name)
+            else:
+                destination.recorder.send_signal(signal.SIGUSR1)
+                wait_for_results([destination.recorder], 1, kind="write")
+        destination.recorder.send_signal(signal.SIGUSR1)
+
+    destinations = start_destinations(testbed, sources, gateway)
+    with lose_volumes(testbed, sources, host_state) as record_denial:
+        run_in_parallel(complete_migration, list(zip(sources, destinations)))
+        wait_for_progress(destinations)
+    wait_for_progress(destinations)
+    return destinations
+
+
+@register_combined_fault
+def detach_guests(testbed):
+    run_rounds(testbed, detach_and_attach)
+
+
+@register_combined_fault
+def fence_hosts(testbed):
+    run_rounds(testbed, fence_and_attach)
+
+
+@register_combined_fault
+def replace_guests(testbed):
+    run_rounds(testbed, replace_attachments)
+
+
+@register_combined_fault
+def migrate_guests(testbed):
+    run_rounds(testbed, complete_migrations)
+
+
+@register_combined_fault
+def abandon_migrations(testbed):
+    """A destination that resumes after its detach must not write. The sources get no error."""
+    def abandon_migration(destination):
+        with record_denial(destination, "abandoned migration"):
+            detach_volume(testbed, destination.volume, destination.name, is_successor=True)
+        destination.recorder.send_signal(signal.SIGUSR1)
+
+    with run_hosts(testbed) as (volumes, gateways), fail_nodes_in_background(testbed, volumes):
+        sources = start_guests(testbed, volumes, gateways[0])
+        for host_state in testbed.random.sample(HOST_STATES, 3):
+            destinations = start_destinations(testbed, sources, gateways[1])
+            with lose_volumes(testbed, destinations, host_state) as record_denial:
+                run_in_parallel(abandon_migration, destinations)
+            wait_for_progress(sources)
