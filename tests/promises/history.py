@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import gc
 import gzip
 import json
 import math
@@ -24,8 +25,12 @@ class History:
         self.operations = []
         self.truncated_paths = []
         self.clock_offsets = {}
-        for path in paths:
-            self.add_record(Path(path))
+        gc.disable()  # Its passes over millions of entries would take longer than the parser.
+        try:
+            for path in paths:
+                self.add_record(Path(path))
+        finally:
+            gc.enable()
         for volume in self.requests:
             self.postpone_standby_attaches(volume)
         self.final_denials = find_final_denials(self)
