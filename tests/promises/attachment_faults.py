@@ -72,18 +72,16 @@ HOST_STATES = (keep_host_running, pause_gateway, kill_gateway, replace_gateway, 
 @contextlib.contextmanager
 def lose_volumes(testbed, guests, host_state=keep_host_running):
     """Yields a function for record_denials. Afterwards, the guests must get errors, and stop."""
-    def record_denial(guest, cause, is_gateway_unaware=False):
-        if is_gateway_unaware := is_gateway_unaware or host_state is kill_gateway:
-            waiting_guests.append(guest)
-        return record_denials(testbed, [guest], cause, is_gateway_unaware=is_gateway_unaware)
+    def record_denial(guest, cause):
+        return record_denials(testbed, [guest], cause, is_gateway_down=is_gateway_down)
 
-    waiting_guests = []
+    is_gateway_down = host_state is kill_gateway
     with exempt_guests(testbed, guests, f"the guest loses its volume ({host_state.__name__})",
-                       ["closed"] * (host_state is kill_gateway)):
+                       ["closed"] * is_gateway_down):
         with host_state(guests):
             yield record_denial
         recorders = [guest.recorder for guest in guests
-                     if not (guest in waiting_guests and guest.front_end == "vhost-user")]
+                     if not (is_gateway_down and guest.front_end == "vhost-user")]
         counts = [recorder.count_failures() for recorder in recorders]
         for recorder, count in zip(recorders, counts):
             wait_until(lambda: recorder.count_failures() > count + 3,
@@ -129,7 +127,7 @@ def fence_and_attach(testbed, guests, gateway, host_state):
     with lose_volumes(testbed, guests, host_state) as record_denial:
         with contextlib.ExitStack() as stack:
             for guest in guests:
-                stack.enter_context(record_denial(guest, "fence", is_gateway_unaware=True))
+                stack.enter_context(record_denial(guest, "fence"))
             fence_gateway(testbed, guests[0].gateway.name)
         read_volumes(testbed, volumes)
     read_volumes(testbed, volumes)
@@ -170,7 +168,7 @@ def complete_migrations(testbed, sources, gateway, host_state):
     def complete_migration(pair):
         source, destination = pair
         is_detached_first = testbed.random.random() < 0.5
-        with record_denial(source, "migration", is_gateway_unaware=not is_detached_first):
+        with record_denial(source, "migration"):
             if is_detached_first:
                 detach_volume(testbed, source.volume, source.name)
             else:

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import time
 
 from attached_guests import (
@@ -24,9 +25,9 @@ PEER_SECONDS = 4
 
 
 @contextlib.contextmanager
-def suspend_guests(testbed, guests):
+def suspend_guests(testbed, guests, errors=("timeout",)):
     """The body takes the guests' key away and then restores it. They continue without an error."""
-    with exempt_guests(testbed, guests, "the guest's host has no valid key", ["timeout"]):
+    with exempt_guests(testbed, guests, "the guest's host has no valid key", errors):
         yield
     wait_for_progress(guests)
 
@@ -64,6 +65,12 @@ def revoke_keys_during_failures(testbed):
             revoke_key(testbed, guests)
             testbed.cluster.start(primary)
             time.sleep(LONG_OUTAGE_SECONDS)
+            renew_key(testbed, guests)
+        with suspend_guests(testbed, guests, ["timeout", "closed"]), testbed.keys.lock:
+            revoke_key(testbed, guests)
+            gateway.restart(signal.SIGKILL)
+            # QEMU's backoff grows beyond the stall bound after 7 s.
+            time.sleep(OUTAGE_SECONDS)
             renew_key(testbed, guests)
 
 
