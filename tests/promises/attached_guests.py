@@ -7,7 +7,7 @@ from guest_faults import PROGRESS_REQUEST_COUNT
 from orchestrator import attach_volume, fence_gateway, run_in_parallel
 from private_gateway import PrivateGateway
 from recorders import stop_recorders, wait_for_results
-from testbed import GUEST_HOSTS
+from testbed import GATEWAY_HOSTS, GUEST_HOSTS
 
 FRONT_ENDS = ("nbd", "qemu", "remote-qemu", "vhost-user", "library")
 # Longer than the stall bound, so that only a request that breaks it is recorded as unfinished.
@@ -16,15 +16,15 @@ GUEST_NUMBERS = itertools.count(1)
 
 
 class Guest:
-    """`predecessors` are those of attach_volume. The library uses the key of `gateway`."""
+    """`options` are those of attach_volume. The library uses the key and the host of `gateway`."""
 
-    def __init__(self, testbed, volume, gateway, front_end, *arguments, name=None, **predecessors):
+    def __init__(self, testbed, volume, gateway, front_end, *arguments, name=None, **options):
         self.testbed, self.volume = testbed, volume
         self.gateway, self.front_end = gateway, front_end
         self.name = name or f"vm{next(GUEST_NUMBERS)}"
         self.endpoint = attach_volume(testbed, volume, self.name, gateway.name,
                                       "vhost-user" if front_end == "vhost-user" else "nbd",
-                                      **predecessors)
+                                      **options)
         self.arguments = arguments
         self.recorder = None
 
@@ -32,6 +32,14 @@ class Guest:
         self.recorder = start_client(self.testbed, self.volume, self.gateway, self.front_end,
                                      self.endpoint, *self.arguments)
         return self
+
+    def start_again(self, cause):
+        """Starts another client with the former attachment, which must never get access."""
+        recorder = start_client(self.testbed, self.volume, self.gateway, self.front_end,
+                                self.endpoint, "--competing", "--workers", 1)
+        with self.testbed.operations.record("deny", self.volume, record=recorder.path.name,
+                                            cause=cause):
+            return recorder
 
 
 def start_client(testbed, volume, gateway, front_end, endpoint, *arguments):
@@ -43,7 +51,7 @@ def start_client(testbed, volume, gateway, front_end, endpoint, *arguments):
     return testbed.start_recorder(
         options[front_end], [volume], "--endpoint", endpoint, "--duration", 600,
         "--grace", GRACE_SECONDS, *arguments,
-        host=GUEST_HOSTS[0] if front_end == "remote-qemu" else None)
+        host=GUEST_HOSTS[0] if front_end == "remote-qemu" else gateway.host)
 
 
 def get_recorders(guests):
@@ -72,8 +80,8 @@ def run_gateways(testbed, gateway_count):
     """Yields gateways whose keys have no self-attach. Stops and detaches the body's guests."""
     first_index = len(testbed.recorders)
     with contextlib.ExitStack() as stack:
-        gateways = [stack.enter_context(PrivateGateway(testbed, may_self_attach=False))
-                    for _ in range(gateway_count)]
+        gateways = [stack.enter_context(PrivateGateway(testbed, may_self_attach=False, host=host))
+                    for host in GATEWAY_HOSTS[:gateway_count]]
         for gateway in gateways:
             stack.callback(fence_gateway, testbed, gateway.name)
         stack.callback(lambda: stop_recorders(testbed.recorders[first_index:]))

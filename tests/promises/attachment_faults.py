@@ -6,7 +6,9 @@ is in another state, and guests on other front ends take over.
 
 import concurrent.futures
 import contextlib
+import shutil
 import signal
+import time
 
 from attached_guests import (
     Guest,
@@ -19,7 +21,12 @@ from attached_guests import (
     wait_for_progress,
 )
 from background_faults import fail_nodes_in_background
-from faults import register_combined_fault
+from faults import (
+    LONG_OUTAGE_SECONDS,
+    kill_every_process,
+    kill_processes,
+    register_combined_fault,
+)
 from guest_faults import FENCED_RECONNECT_SECONDS
 from harness import wait_until
 from orchestrator import (
@@ -30,8 +37,12 @@ from orchestrator import (
     run_in_parallel,
     send_request,
 )
+from private_network import ROUTER_ADDRESS, run_tool
 from recorders import PROGRESS_TIMEOUT_SECONDS, pause_recorders, stop_recorders, wait_for_results
+from testbed import GATEWAY_HOSTS
 
+# Within a block, so that both shared writers change it.
+SHARED_BOUNDARY_SECTOR = 36
 GUEST_ARGUMENTS = ("--reconnect-delay", FENCED_RECONNECT_SECONDS)
 
 
@@ -66,7 +77,21 @@ def pause_host(guests):
         yield
 
 
-HOST_STATES = (keep_host_running, pause_gateway, kill_gateway, replace_gateway, pause_host)
+def isolate_host(guests, *servers):
+    """The host keeps reaching `servers`, which are cut off with it."""
+    testbed = guests[0].testbed
+    inside = testbed.get_hosts(servers) | {guests[0].gateway.host}
+    outside = testbed.get_hosts(testbed.processes) - inside | set(GATEWAY_HOSTS) - inside
+    return testbed.network.drop_packets(inside, outside | {ROUTER_ADDRESS})
+
+
+def isolate_host_with_primary(guests):
+    volume = guests[0].testbed.choose_volume([guest.volume for guest in guests])
+    return isolate_host(guests, volume["primary"])
+
+
+HOST_STATES = (keep_host_running, pause_gateway, kill_gateway, replace_gateway, pause_host,
+               isolate_host)
 
 
 @contextlib.contextmanager
@@ -76,8 +101,9 @@ def lose_volumes(testbed, guests, host_state=keep_host_running):
         return record_denials(testbed, [guest], cause, is_gateway_down=is_gateway_down)
 
     is_gateway_down = host_state is kill_gateway
+    is_isolated = host_state in (isolate_host, isolate_host_with_primary)
     with exempt_guests(testbed, guests, f"the guest loses its volume ({host_state.__name__})",
-                       ["closed"] * is_gateway_down):
+                       ["closed"] * is_gateway_down + ["timeout"] * is_isolated):
         with host_state(guests):
             yield record_denial
         recorders = [guest.recorder for guest in guests
@@ -219,3 +245,64 @@ def abandon_migrations(testbed):
             with lose_volumes(testbed, destinations, host_state) as record_denial:
                 run_in_parallel(abandon_migration, destinations)
             wait_for_progress(sources)
+
+
+@register_combined_fault
+def take_volumes_from_host_that_is_cut_off_with_a_primary(testbed):
+    with run_hosts(testbed) as (volumes, gateways):
+        guests = start_guests(testbed, volumes, gateways[0], *GUEST_ARGUMENTS)
+        for take_over in (fence_and_attach, replace_attachments, complete_migrations):
+            gateways.reverse()
+            guests = take_over(testbed, guests, gateways[0], isolate_host_with_primary)
+            testbed.wait_until_healthy()
+
+
+@register_combined_fault
+def lose_state_after_detach(testbed):
+    """A member returns with a disk from before the detach, and then every process is killed."""
+    with run_hosts(testbed, 1) as (volumes, (gateway,)):
+        guests = start_guests(testbed, volumes, gateway, *GUEST_ARGUMENTS)
+        member = testbed.choose_volume(volumes)[testbed.random.choice(["primary", "buddy"])]
+        directory, image = testbed.get_data_directory(member), testbed.work_directory / "image"
+        with kill_processes(testbed, member):
+            run_tool("cp", "-a", "--sparse=always", directory, image)
+        time.sleep(1)
+        testbed.wait_until_healthy()
+        # With another attachment at the gateway, its key alone would admit the former guests.
+        for volume in volumes:
+            Guest(testbed, volume, gateway, "nbd", mode="read-only")
+        with lose_volumes(testbed, guests) as record_denial:
+            for guest in guests:
+                with record_denial(guest, "detach"):
+                    detach_volume(testbed, guest.volume, guest.name)
+        for guest in guests:
+            guest.start_again("loss of state")
+        with kill_processes(testbed, member):
+            shutil.rmtree(directory)
+            image.rename(directory)
+        time.sleep(1)
+        testbed.wait_until_healthy()
+        kill_every_process(testbed)
+        testbed.wait_until_healthy()
+
+
+@register_combined_fault
+def share_volumes(testbed):
+    """Two shared writers on different hosts and a reader see each other. Then one is detached."""
+    def start_writers(gateway, *sectors):
+        return start_guests(testbed, volumes, gateway, *GUEST_ARGUMENTS, "--shared", *sectors,
+                            mode="shared")
+
+    with run_hosts(testbed) as (volumes, gateways), fail_nodes_in_background(testbed, volumes):
+        first_writers = start_writers(gateways[0], 0, SHARED_BOUNDARY_SECTOR)
+        second_writers = start_writers(gateways[1], SHARED_BOUNDARY_SECTOR, 1 << 32)
+        readers = [Guest(testbed, volume, gateways[0], front_end, "--standby", "--read-only",
+                         mode="read-only").start()
+                   for volume, front_end in zip(volumes, choose_front_ends(testbed))]
+        time.sleep(2 * LONG_OUTAGE_SECONDS)
+        with lose_volumes(testbed, first_writers) as record_denial:
+            for guest in first_writers:
+                with record_denial(guest, "detach"):
+                    detach_volume(testbed, guest.volume, guest.name)
+        wait_for_progress(second_writers)
+        wait_for_progress(readers, "read")

@@ -61,10 +61,7 @@ def restore_control_plane_of_one_cell(testbed):
             restore_control_plane(testbed.cluster, backup_directory / f"cell-{cell}.backup", cell)
             confirm_restore(testbed.cluster, "--cell", cell)
         for guest in former_guests:
-            guest.arguments += ("--competing",)
-            with testbed.operations.record("deny", guest.volume, cause="restore",
-                                           record=guest.start().recorder.path.name):
-                pass
+            guest.start_again("restore")
         time.sleep(LONG_OUTAGE_SECONDS)
         wait_for_progress(guests)
 

@@ -147,8 +147,11 @@ def partition_primary_with_client(testbed, volume):
 def restart_with_clock_rate(testbed, rate, *names):
     testbed.cluster.stop(*names)
     environment = [f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=+0 x{rate}"] if rate != 1 else []
-    run_tool("env", *environment, testbed.cluster.choose_executable(), "cluster", "start", "--dir",
-             testbed.cluster.directory, *names)
+    executables = {name: testbed.cluster.choose_executable() for name in names}
+    for executable in set(executables.values()):
+        run_tool("env", *environment, executable, "cluster", "start", "--dir",
+                 testbed.cluster.directory,
+                 *(name for name in names if executables[name] == executable))
     for name in names:
         maps = Path(f"/proc/{testbed.cluster.get_processes()[name]['pid']}/maps").read_text()
         assert ("libfaketime" in maps) == (rate != 1), f"{name} does not run at clock rate {rate}"

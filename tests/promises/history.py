@@ -15,6 +15,11 @@ def is_acknowledged_write(request):
     return request["kind"] != "read" and "error" not in request
 
 
+def are_competing(first_header, second_header):
+    return first_header["client"] != second_header["client"] and not (
+        first_header.get("is_shared") and second_header.get("is_shared"))
+
+
 class History:
     """The merged records, in Unix time. Records of one machine share one clock offset."""
 
@@ -76,7 +81,7 @@ class History:
             later_writes = writes[bisect.bisect(starts, attach.get("takeover_end", attach["end"])):]
             if "session" in attach and (write := min(
                     (write for write in later_writes
-                     if write["header"]["client"] != attach["header"]["client"]),
+                     if are_competing(write["header"], attach["header"])),
                     key=lambda write: write["end"], default=None)):
                 fencing_writes[attach["session"]] = write
         return fencing_writes

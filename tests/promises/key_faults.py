@@ -22,6 +22,8 @@ from recorders import stop_recorders
 MESSAGE_SECONDS = 0.5
 # One that reaches only its peers does so within this time of losing the leader.
 PEER_SECONDS = 4
+# QEMU repeats a refused connection after 1, 3 and 7 s, so a longer refusal would time its backoff.
+RESTARTED_GATEWAY_SECONDS = 1.5
 
 
 @contextlib.contextmanager
@@ -69,8 +71,7 @@ def revoke_keys_during_failures(testbed):
         with suspend_guests(testbed, guests, ["timeout", "closed"]), testbed.keys.lock:
             revoke_key(testbed, guests)
             gateway.restart(signal.SIGKILL)
-            # QEMU's backoff grows beyond the stall bound after 7 s.
-            time.sleep(OUTAGE_SECONDS)
+            time.sleep(RESTARTED_GATEWAY_SECONDS)
             renew_key(testbed, guests)
 
 

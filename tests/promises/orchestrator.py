@@ -55,18 +55,18 @@ def get_attachment_id(testbed, volume, name):
     return identifier
 
 
-def attach_volume(testbed, volume, name, gateway_name, transport, **predecessors):
+def attach_volume(testbed, volume, name, gateway_name, transport, mode=None, **predecessors):
     """Returns the export name or the socket. `replace` or `migrate_from` names an attachment."""
     if testbed.random.random() < 0.5:
         result = repeat_command(
             testbed, "volume", "attach", volume, "--name", name, "--gateway", gateway_name,
-            "--transport", transport,
+            "--transport", transport, *[f"--{mode}"] * bool(mode),
             *(f"--{key.replace('_', '-')}={value}" for key, value in predecessors.items()))
     else:
         body = {key: get_attachment_id(testbed, volume, value)
                 for key, value in predecessors.items()}
         body |= {"volume_id": call_api(testbed, "GET", f"/volumes/{volume}")["id"],
-                 "gateway": gateway_name, "transport": transport}
+                 "gateway": gateway_name, "transport": transport, "mode": mode or "exclusive"}
         path = f"/volumes/{volume}/attachments/{name}"
         result, repetition = (call_api(testbed, "PUT", path, body) for _ in range(2))
         assert result == repetition, f"a repeated PUT returned {repetition}, expected {result}"

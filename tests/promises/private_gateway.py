@@ -1,4 +1,4 @@
-"""Additional gateways on the router, which clients reach in each way that identifies them."""
+"""Additional gateways, which clients reach in each way that identifies them."""
 
 import contextlib
 import itertools
@@ -8,7 +8,7 @@ import signal
 import subprocess
 
 from harness import wait_until
-from private_network import ROUTER_ADDRESS
+from private_network import ROUTER_ADDRESS, get_host_prefix
 from transports import connect_socket
 
 # The gateway identifies the process of a client only with the first.
@@ -19,14 +19,15 @@ PORTS = itertools.count(10809)
 
 
 class PrivateGateway:
-    """In a combined run it has a key of its own, and otherwise that of the cluster."""
+    """Runs on `host`, or on the router. Only in a combined run does it have a key of its own."""
 
-    def __init__(self, testbed, may_self_attach=True):
+    def __init__(self, testbed, may_self_attach=True, host=None):
         cluster = self.cluster = testbed.cluster
+        self.host = host
         port = next(PORTS)
         self.name = f"gateway-{port}"
         socket_path = cluster.directory / f"{port}.sock"
-        addresses = [f"127.0.0.1:{port}", f"{ROUTER_ADDRESS}:{port}"]
+        addresses = [f"127.0.0.1:{port}", f"{host or ROUTER_ADDRESS}:{port}"]
         self.uris = dict(zip(TRANSPORTS, [f"nbd+unix:///?socket={socket_path}",
                                           *(f"nbd://{address}" for address in addresses)]))
         self.settings = {"name": self.name, "listen": [f"unix:{socket_path}", *addresses],
@@ -60,8 +61,8 @@ class PrivateGateway:
 
     def start_process(self, executable, *options):
         with open(self.log_path, "a") as log:
-            return subprocess.Popen([executable, "gateway", "--config", self.config, *options],
-                                    stderr=log)
+            return subprocess.Popen([*get_host_prefix(self.host), executable, "gateway", "--config",
+                                     self.config, *options], stderr=log)
 
     def replace(self, executable=None):
         """By default with the other release. The new process exits if no cell has a leader."""

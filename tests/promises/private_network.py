@@ -1,6 +1,7 @@
 """One network namespace per host, routed through the caller's own private namespace."""
 
 import contextlib
+import itertools
 import socket
 import subprocess
 import threading
@@ -8,6 +9,7 @@ import threading
 ROUTER_ADDRESS = "10.255.255.254"
 NAMESPACE_DIRECTORY = "/run/netns"
 DISCARD_PORT = 9
+TABLE_NUMBERS = itertools.count()
 
 
 def run_tool(*command, script=None):
@@ -15,16 +17,22 @@ def run_tool(*command, script=None):
                           check=True).stdout
 
 
+def get_host_prefix(host):
+    """Returns the words that run a command on `host`, or on the router if that is None."""
+    return ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
+
+
 def run_nft(script):
     run_tool("nft", "-f", "-", script=script)
 
 
 @contextlib.contextmanager
-def apply_rules(rules):
-    run_nft("table ip partition { chain rules { type filter hook prerouting priority 0;"
+def apply_rules(rules, table_name="partition"):
+    table = f"table ip {table_name}"
+    run_nft(f"{table} {{ chain rules {{ type filter hook prerouting priority 0;"
             f"{rules} }}; }}")
     yield
-    run_nft("delete table ip partition")
+    run_nft(f"delete {table}")
 
 
 class PrivateNetwork:
@@ -54,7 +62,7 @@ class PrivateNetwork:
         rules = f"ip saddr {sources} ip daddr {destinations} drop;"
         if not is_one_way:
             rules += f"ip saddr {destinations} ip daddr {sources} drop;"
-        return apply_rules(rules)
+        return apply_rules(rules, f"partition{next(TABLE_NUMBERS)}")
 
     def drop_large_packets(self, host, max_bytes):
         """Sends no ICMP error, like a switch port with a lower MTU than its hosts."""

@@ -11,7 +11,7 @@ import threading
 from pathlib import Path
 
 from harness import is_stopped, wait_until
-from private_network import NAMESPACE_DIRECTORY
+from private_network import get_host_prefix
 
 PROGRESS_TIMEOUT_SECONDS = 15
 
@@ -24,9 +24,8 @@ class Recorder(subprocess.Popen):
         self.lock = threading.Lock()
         self.counts = collections.Counter()  # By kind and error.
         self.counted_bytes = 0
-        prefix = ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
-        command = [*prefix, sys.executable, Path(__file__).with_name("record.py"), "--output", path,
-                   *arguments]
+        command = [*get_host_prefix(host), sys.executable, Path(__file__).with_name("record.py"),
+                   "--output", path, *arguments]
         with open(path.with_name("recorders.log"), "a") as log:
             super().__init__(list(map(str, command)), stdin=subprocess.DEVNULL, stderr=log,
                              process_group=0)

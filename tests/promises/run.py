@@ -31,7 +31,7 @@ from testbed import Testbed  # noqa: E402
 
 MAX_LOAD_SECONDS = 3600
 REQUESTS_PER_SECOND = 60
-# It cannot be undone, and each of several runs ends with it.
+# It cannot be undone.
 LAST_FAULT = "finalize_upgrade"
 
 
@@ -101,7 +101,7 @@ def inject_fault(testbed, name):
 def claim_faults(names, directory):
     for name in names:
         with contextlib.suppress(FileExistsError):
-            if directory and name != LAST_FAULT:
+            if directory:
                 (directory / name).touch(exist_ok=False)
             yield name
 

@@ -9,7 +9,14 @@ import subprocess
 import sys
 from pathlib import Path
 
-from run import COMBINED_FAULTS, FAULTS, LAST_FAULT
+from run import COMBINED_FAULTS, FAULTS
+
+# These take over a minute. They start first, so that all clusters finish at about the same time.
+LONG_FAULTS = {"drain_with_fast_clocks", "overlap_random_faults", "take_upgrade_back",
+               "kill_primaries_of_idle_holders", "pause_primaries_of_idle_holders",
+               "compete_with_idle_holders", "partition_idle_holders_from_primaries",
+               "lose_control_plane_of_each_cell", "partition_primary_with_slow_clock"}
+FAULT_NAMES = {"basic": list(FAULTS), "combined": [*COMBINED_FAULTS, *FAULTS]}
 
 
 def start_runs(output_directory, name, cluster_count, *options):
@@ -19,7 +26,8 @@ def start_runs(output_directory, name, cluster_count, *options):
         with open(output_directory / f"{name}-{index}.log", "x") as log:
             yield Path(log.name), subprocess.Popen(
                 [sys.executable, Path(__file__).with_name("run.py"), *options, "--claims",
-                 claim_directory, "--output", output_directory / f"{name}-{index}"],
+                 claim_directory, "--output", output_directory / f"{name}-{index}",
+                 *sorted(FAULT_NAMES[name], key=lambda fault: fault not in LONG_FAULTS)],
                 stdout=log, stderr=subprocess.STDOUT)
 
 
@@ -35,9 +43,7 @@ def main():
     for log_path, process in runs:
         failed_count += process.wait() != 0
         print(f"== {log_path.stem}\n{log_path.read_text()}", flush=True)
-    omitted = [f"{name}/{fault}"
-               for name, faults in [("basic", FAULTS), ("combined", FAULTS | COMBINED_FAULTS)]
-               for fault in faults.keys() - {LAST_FAULT}
+    omitted = [f"{name}/{fault}" for name, faults in FAULT_NAMES.items() for fault in faults
                if not (arguments.output / f"{name}-claims/{fault}").exists()]
     print(f"{failed_count} of {len(runs)} clusters have failed. Omitted faults: {omitted}")
     return int(bool(failed_count or omitted))

@@ -28,6 +28,7 @@ SERVER_COUNT_PER_CELL = 6
 ZONES = ("zone-1", "zone-2", "zone-3")
 # No fault cuts these off from the router.
 GUEST_HOSTS = ("10.254.0.1", "10.254.0.2")
+GATEWAY_HOSTS = ("10.254.0.3", "10.254.0.4")
 # The guests on the other transports open the bare name.
 TOKEN_TRANSPORTS = ("loopback", "remote")
 # Low enough that replays and full copies reach each of them.
@@ -85,7 +86,8 @@ class Testbed:
                         "--set", f"gateway.direct_clients={json.dumps(DIRECT_CLIENTS)}")
         self.processes = self.cluster.get_processes()
         self.servers = self.cluster.get_processes("server")
-        self.network = PrivateNetwork(self.get_hosts(self.processes).union(GUEST_HOSTS))
+        self.network = PrivateNetwork(self.get_hosts(self.processes).union(GUEST_HOSTS,
+                                                                           GATEWAY_HOSTS))
         (fill_port,) = {port for server in self.servers.values() for port in server["fill_ports"]}
         self.capture = FillCapture(fill_port)
         self.cluster.up()
