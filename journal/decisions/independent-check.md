@@ -112,3 +112,31 @@ The six new faults passed in both of their runs.
 | --- | --- |
 | A holder is absent after 3 s of silence, without waiting for the probe | Fails |
 | The primary does not report a contested volume | Passes. Probably the competitors on the holder's host notice the cut path first |
+
+## Cells, vhost-user, attachments, keys and two releases
+
+An audit for 0.4.0 found that the check knew none of these, and that it could miss a broken detach: `one writer` fails only once
+another client has written, and a plain NBD client's reconnect began a new session. `run.py --combined` and the verdict `access` close that.
+
+| question | options | choice |
+| --- | --- | --- |
+| A vhost-user client | The tests' scripted front end; a Linux guest under TCG; or QEMU's device with a driver in Python | QEMU's device, through the qtest protocol beside a halted processor. It has QEMU's own reconnect and inflight region, starts in 0.2 s, and waits for interrupts. A guest takes minutes, and the script would share its author's idea of QEMU |
+| Combinations | A fault for each pair of features; or a second kind of cluster for all faults | The second. The 44 earlier faults run unchanged on two cells and both releases, beside a key rotation |
+| When the next background fault begins | Once the cluster is healthy; or once `ok-to-stop` accepts its targets | The second. It tests that command too, and gave 108 node faults in 13 faults, where the first gave 22 in 7 |
+| A write whose reply follows the detach | Accept it anywhere in its interval; or end it at the detach | End it there, and read the volume while the gateway is still paused |
+
+Each new check failed on real processes, with one planted bug each:
+
+| planted bug | fault | verdict that failed |
+| --- | --- | --- |
+| Servers keep the connections of a revoked key | `revoke_keys_during_failures` | `access` |
+| Every gateway's key has self-attach | `open_volumes_of_other_gateways` | `access` |
+| The primary ignores the attach generation | `fence_hosts` | `access`. `one writer` passed, which confirms the audit |
+| A restarted gateway repeats no vhost-user request | `crash_gateway_of_vhost_user_guests` | `stall bound`, `errors` |
+| The root grants a name twice | `create_each_name_in_every_cell` | `recovery` |
+| A group's hold admits writes | `snapshot_groups_across_cells` | `linearizability` |
+
+The last one passed at first, because the cells took their snapshots within one write's latency. The fault now slows one leader.
+
+The first run of `fence_hosts` found that a fenced vhost-user guest waited for up to a minute instead of getting an error, if its gateway's key had no
+self-attach. A stall of 4.58 s after a revocation and a gateway's restart was QEMU's backoff, so that refusal now ends before QEMU's attempt at 3 s.

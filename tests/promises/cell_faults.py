@@ -1,7 +1,11 @@
 """The faults of run.py that concern several cells."""
 
 import collections
+import contextlib
 import itertools
+import os
+import signal
+import threading
 import time
 
 from attached_guests import FRONT_ENDS, run_gateways, run_hosts, start_guests, wait_for_progress
@@ -21,7 +25,7 @@ from faults import (
 )
 from orchestrator import repeat_command, run_in_parallel
 
-GROUP_COUNT = 12
+GROUP_COUNT = 8
 NAME_COUNT = 30
 NAME_NUMBERS = itertools.count(1)
 
@@ -110,13 +114,37 @@ def clone_into_another_cell(testbed):
             wait_for_progress(guests)
 
 
+@contextlib.contextmanager
+def delay_process(testbed, name):
+    """Pauses it repeatedly, each time too briefly to count as a failure."""
+    def pause_repeatedly():
+        while not stop_event.wait(0.003):
+            os.kill(process_id, signal.SIGSTOP)
+            time.sleep(0.05)
+            os.kill(process_id, signal.SIGCONT)
+
+    process_id = testbed.cluster.get_processes()[name]["pid"]
+    stop_event = threading.Event()
+    thread = threading.Thread(target=pause_repeatedly)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 @register_combined_fault
 def snapshot_groups_across_cells(testbed):
-    """A group shows one instant. A command that fails leaves all of its snapshots, or none."""
+    """A group shows one instant. A command that fails leaves all of its snapshots, or none.
+
+    One leader is slow at first, so that its cell takes its snapshots many writes after the other.
+    """
     with run_hosts(testbed, 1) as (volumes, (gateway,)):
         guests = start_guests(testbed, volumes, gateway, "--rate", 400)
+        with delay_process(testbed, testbed.get_leader(testbed.cell)):
+            attempts = [testbed.snapshots.attempt_group(volumes) for _ in range(GROUP_COUNT)]
         with fail_nodes_in_background(testbed, volumes):
-            attempts = []
             for _ in range(GROUP_COUNT):
                 attempts.append(testbed.snapshots.attempt_group(volumes))
                 time.sleep(testbed.random.random() * 2)

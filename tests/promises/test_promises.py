@@ -1,4 +1,4 @@
-"""Short runs of run.py. The complete one is `tests/promises/run.py` without arguments."""
+"""Short runs of run.py. The complete one is `tests/promises/run_all.py`."""
 
 import json
 import subprocess
@@ -35,3 +35,7 @@ def test_promises_hold_under_gray_failures(scratch_directory):
 def test_promises_hold_for_reconnecting_guests(scratch_directory):
     run_faults(scratch_directory, "start_second_guests", "replace_guests_of_paused_gateway",
                "recreate_volumes_of_guests", "roll_back_volumes_of_guests")
+
+
+def test_promises_hold_with_cells_and_both_releases(scratch_directory):
+    run_faults(scratch_directory, "--combined", "revoke_key_while_primary_reaches_only_peers")
