@@ -6,7 +6,9 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
+import time
 import urllib.parse
 
 import nbd
@@ -15,6 +17,7 @@ import pytest
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from gateways import Gateway
 from harness import MIB, connect_uri, get_error, run_buddy, wait_until
+from known_bugs import check_known_bug, known_bug
 
 
 def write_config(cluster, key_path):
@@ -241,3 +244,28 @@ def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_dire
     gateway_log = capfd.readouterr().err
     assert "export_opened" in gateway_log and "attachment_change_repeated" not in gateway_log
     assert "admin_change key=nova " in read_logs(cluster, "server")
+
+
+@known_bug("servers report their attachments to a new leader only 5 s after a mass failover",
+           is_intermittent=True)
+def test_gateway_key_opens_a_volume_within_the_stall_bound_of_a_zone_outage(cluster,
+                                                                            scratch_directory):
+    config = create_key(cluster, scratch_directory, "second", "gateway")
+    gateway = Gateway(cluster)
+    gateway.tables["cluster"]["key_file"] = str(config.with_suffix(".key"))
+    gateway.change_settings()
+    cluster.create_volume("disk", "1M", "--count", 300)
+    processes = cluster.get_processes()
+    zone = processes[cluster.get_status()["control"]["leader"]]["zone"]
+    volume = next(volume for volume in cluster.run_json("volume", "list")
+                  if processes[volume["primary"]]["zone"] == zone)
+    with gateway:
+        export_name = gateway.attach_volume(volume_name=volume["name"])
+        names = [name for name, process in processes.items() if process["zone"] == zone]
+        cluster.send_signal(signal.SIGSTOP, *names)
+        start_time = time.monotonic()
+        with connect_uri(gateway.get_uri(export_name)):
+            open_seconds = time.monotonic() - start_time
+        cluster.resume(*names)
+    with check_known_bug():
+        assert open_seconds < 5
