@@ -470,8 +470,10 @@ class VolumePlanner {
     }
     // The client may not reach the survivor. The target then replaces it and becomes the next
     // survivor, whose target is the retained copy of this one.
-    if (is_drain && is_demoted(survivor) && survivor != volume_.primary && !is_demoted(target))
+    if (is_drain && is_demoted(survivor) && survivor != volume_.primary && !is_demoted(target) &&
+        can_pair(outgoing_disk, target)) {
       return plan_step(PlanStep::kReconfigure, outgoing_disk, target, priority);
+    }
     VolumePlan plan = plan_step(PlanStep::kReconfigure, survivor, target, priority);
     // A buddy that replaced its primary directly would first have to wait out the lease.
     if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = outgoing_disk;
