@@ -28,3 +28,23 @@ in 195 s, and meanwhile 24 end-to-end tests on two workers in 113 s. The omitted
 loaded run, or their whole suite if a quarter of it did.
 
 In a full run, the unit tests in virtual time now also run during the end-to-end tests. That change has not been timed.
+
+## The stages of 0.4.0
+
+One run of each with `JOBS=10` on a 32-core virtual machine, at a load average of 40 to 120:
+
+| stage | wall time, s | CPU time, s |
+| --- | --- | --- |
+| The sanitizer build, with an empty compiler cache | 1,192 | 7,840 |
+| `unit`, 2,023 tests on 5 jobs | 879 | 3,890 |
+| `seeded-bugs` | 27 | 47 |
+| `tidy` | 509 | 3,690 |
+| `threads`, nearly all for its build | 416 | 2,520 |
+| `model` | 331 | 1,590 |
+
+On the idle machine with 32 jobs, `end-to-end` took 960 s, of which about 130 s were the release build. From these figures a full run
+without a compiler cache should take about 22 minutes. That is an estimate. Two items bound the background stages, whatever the number of
+cores: one ownership model takes 330 s, and `OvercommitTest.FillsUnevenlyTo85PercentAndThenLosesAZone` 200 s.
+
+A failed stage no longer ends the run. The stages behind `end-to-end` had printed nothing while it failed, which hid one failing unit test
+and four findings of clang-tidy.
