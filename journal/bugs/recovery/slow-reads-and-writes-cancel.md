@@ -9,7 +9,8 @@
 its writes. Each had its own score, and each normal second cancelled a slow one, although the other indicator was 50 times its peers' at that time.
 
 **Fix.** Both scores follow the worse of the two ratings. Replayed on the six traces, that confirms the disk after 35 to 47 s instead of 35 to 73 s. No healthy disk had any score under
-either rule. The run without a confirmation had no trace, so its cause is inferred.
+either rule. In six new runs with the fix, the disk was confirmed after 35 to 42 s, and no other server.
+The run without a confirmation had no trace, so its cause is inferred.
 
 **Rejected:** ignoring normal ratings at a lower load than that of the slow ones. The bursts of a healthy disk would then add up.
 
