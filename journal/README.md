@@ -52,6 +52,7 @@ describes the present.
 - [The cost of idle connections](decisions/idle-connections.md)
 - [The independent check](decisions/independent-check.md)
 - [Guests and snapshots in the independent check](decisions/independent-guest-check.md)
+- [Independent test of groups, fences, overcommit, slow servers and the API](decisions/independent-test-of-operations.md)
 - [A key for each process, revocation and rotation](decisions/keys-and-rotation.md)
 - [The leader's work in a mass failover](decisions/leader-priorities.md)
 - [Local clusters and configuration](decisions/local-clusters.md)
@@ -310,6 +311,7 @@ describes the present.
 - [A drain's copy restarted from block 0](bugs/recovery/drain-restarts-from-block-zero.md)
 - [A drain succeeded when the server's disk was lost](bugs/recovery/drain-succeeded-after-disk-loss.md)
 - [A drain swapped the roles without end](bugs/recovery/drain-swaps-roles-without-end.md)
+- [A drain to the leaving copy's host never ended](bugs/recovery/drain-target-on-the-leaving-host.md)
 - [The writes of a dead temporary buddy kept one copy](bugs/recovery/expired-temporary-buddy.md)
 - [Writes on a failed temporary buddy kept one copy](bugs/recovery/failed-disk-counted-as-redundancy.md)
 - [A fill rebuilt its first frame without end](bugs/recovery/fill-first-frame-livelock.md)
@@ -492,6 +494,7 @@ describes the present.
 - [The drill could pass with a broken promise](bugs/testing/drill-passes-a-broken-promise.md)
 - [No fuzzer covered requests or HTTP](bugs/testing/fuzzers-omit-requests-and-http.md)
 - [Tests of known misses could not fail](bugs/testing/known-miss-has-no-limit.md)
+- [A schedule with cells ended with a budget of 0](bugs/testing/late-budget-of-another-cell.md)
 - [A schedule with one slow disk never converged](bugs/testing/lone-slow-disk-fails-convergence.md)
 - [The independent check counted QEMU's backoff as a stall](bugs/testing/qemu-backoff-counts-as-stall.md)
 - [The rebuild's share of a network is within one run's noise](bugs/testing/rebuild-share-noise.md)
