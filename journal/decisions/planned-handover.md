@@ -101,3 +101,19 @@ A SIGTERM to a server, its controller and its etcd member at the same moment gav
 With 4 s between restarts, less than the hold-down, volumes stalled for 1.5 to 4.1 s. The stopping server
 held their only complete member, so it could not hand over, and it left after its 5 s timeout. The
 runbook's `buddy status --wait` before each restart avoids this.
+
+## A rolling restart on an idle machine
+
+The earlier figures for `benchmarks/rolling_restart.py` came from three cores of a busy machine, under `chrt -r 1`, and missed the goal.
+These six runs alternated `384fd4ce` and `99207628` on an otherwise idle 32-core AMD EPYC virtual machine. Each ran one cluster on ext4 and
+one on tmpfs at the same time, on 16 cores each. Each figure is the longest wait of any NBD request in one run, in ms.
+
+| step | busy, tmpfs | busy, disk | idle, tmpfs | idle, ext4 |
+| --- | --- | --- | --- | --- |
+| None | 22, 9 | 43, 49, 38 | 5, 7, 5, 4, 7, 5 | 8, 12, 6, 6, 8, 23 |
+| etcd members | 36, 55 | 43, 62, 38 | 8, 8, 11, 7, 8, 8 | 10, 10, 12, 9, 10, 9 |
+| Controllers | 35, 24 | 48, 118, 32 | 6, 7, 6, 19, 6, 5 | 8, 15, 6, 8, 7, 14 |
+| Servers, with their return | 77, 33 | 138, 58, 51 | 13, 19, 15, 19, 20, 14 | 16, 15, 16, 19, 17, 15 |
+| Gateway | 42, 39 | 42, 39, 43 | 3, 3, 2, 5, 3, 4 | 7, 5, 4, 5, 3, 4 |
+
+So the goal holds with spare cores, and no run made a full copy. The gateway with 500 volumes was not measured again.

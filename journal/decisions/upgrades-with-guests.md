@@ -46,3 +46,9 @@ is QEMU's back-off of 1, 2, 4, 8 and 16 s. The longest request of the later step
 
 A program that was linked with 0.3.0 was refused with the reason, and worked with the new `libbuddy.so`. A local cluster of 0.3.0
 got a key per process from `cluster up`, and a second cell from `--cells 2`.
+
+## The other guest tests
+
+Of the twelve other tests in `tests/guest`, eleven passed on `12ab10e4`. `test_guest_survives_killed_gateways_restarts_outages_and_a_resize` timed out after
+120 s in a wait for a heal, at a load average of 75. Its guest saturates the volume, so the replay of 13.6 MiB ran at about 85 KiB/s. That is
+within the replay's deadline of 10 minutes, which is longer than the test's timeout. The test is unchanged.
