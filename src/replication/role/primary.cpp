@@ -22,6 +22,12 @@ bool is_control_operation(Operation operation) {
   return operation >= Operation::kChangeAttachments && operation <= Operation::kHoldWrites;
 }
 
+bool has_gateway(const proto::AttachmentTable& table) {
+  return std::ranges::any_of(table.attachments(), [](const proto::Attachment& attachment) {
+    return !attachment.gateway().empty();
+  });
+}
+
 bool is_well_formed(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   if (header.snapshots.selected != 0 && !is_query(header.operation)) return false;
@@ -216,6 +222,11 @@ Answer Primary::hold_writes(const PendingRequest& request) {
 // An answer rests on the newest table. A final one therefore waits for that table's commit. If the
 // request has appended nothing, it also needs a confirmation, because this primary may be deposed.
 void Primary::handle_control_request(PendingRequest request) {
+  // It may repeat an attach that the end of the previous epoch has committed without a report.
+  if (request.header.operation == Operation::kChangeAttachments &&
+      !std::exchange(has_received_change_, true) && has_gateway(attachments_.get_table())) {
+    reported_sequence_.reset();
+  }
   const Sequence previous_sequence = attachments_.get_sequence();
   Answer answer = decide_control_request(request);
   if (answer.status == ReplyStatus::kWaitingForClient)

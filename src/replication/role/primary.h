@@ -126,7 +126,8 @@ class Primary {
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
-  Sequence reported_sequence_ = attachments_.get_sequence();  // See report_gateways.
+  std::optional<Sequence> reported_sequence_ = attachments_.get_sequence();  // See report_gateways.
+  bool has_received_change_ = false;
   MonotonicTime deferral_expiry_ = MonotonicTime::min();
   MonotonicTime next_contest_report_time_ = MonotonicTime::min();
   std::deque<UnconfirmedReply> unconfirmed_replies_;  // Ascending by confirmation_number.

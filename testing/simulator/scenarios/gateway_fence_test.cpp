@@ -74,6 +74,20 @@ TEST_F(GatewayFenceTest, FindsAnAttachmentThatThePrimaryCouldNotReport) {
   EXPECT_THAT(list_gateways(volume), ElementsAre());
 }
 
+TEST_F(GatewayFenceTest, AttachThatIsRepeatedInALaterEpochIsListedAtOnce) {
+  const VolumeId volume = create_volume(1, "disk");
+  SimulatedCluster& cell = cells.get_cell(1);
+  cells.run_for(5s);
+  cut_links(cell.get_pair(volume).primary, cell.get_controllers());
+  attach_volume(volume, "host");
+  cell.crash_server(cell.get_pair(volume).primary);
+  attach_volume(volume, "host");
+  cells.run_for(100ms);
+  proto::AdminRequest request;
+  request.mutable_list_volumes()->set_gateway("host");
+  EXPECT_EQ(cell.execute_request(request).value().volume_page().volumes_size(), 1);
+}
+
 TEST_F(GatewayFenceTest, WaitsForAFailover) {
   const VolumeId volume = create_volume(1, "disk");
   attach_volume(volume, "dead");
