@@ -140,3 +140,11 @@ The last one passed at first, because the cells took their snapshots within one 
 
 The first run of `fence_hosts` found that a fenced vhost-user guest waited for up to a minute instead of getting an error, if its gateway's key had no
 self-attach. A stall of 4.58 s after a revocation and a gateway's restart was QEMU's backoff, so that refusal now ends before QEMU's attempt at 3 s.
+
+An open of 4.38 s in `share_volumes` led to the second find. A key without self-attach gets a name resolved only once the volume's primary has reported its
+attachments to the current leader. With ten first opens in each of four rounds, that took 3.4 to 4.7 s after a pause of the leader's host, and 2.5 to 7.4 s after a pause of its
+zone, because servers hold those reports back during a mass failover. `abandon_migrations` later failed `stall bound` with an open of 7.5 s: the primary was paused before its first
+report, and its successor reported only at its next scan. The verdict does not exempt such opens.
+
+A harsher variant of seven faults, which is not kept, killed one member while the other member and a controller were killed, paused or cut off, 111 times and without
+`ok-to-stop`. Its 929,429 requests passed every verdict.
