@@ -306,6 +306,7 @@ describes the present.
 - [A pair with a backlog never found a timely server beyond its partners](bugs/recovery/backlog-misses-unmeasured-link.md)
 - [Heals at 70% use with mixed sizes stall busy volumes](bugs/recovery/bulk-window-starves-busy-volume.md)
 - [A copy tried unreachable candidates in a cycle](bugs/recovery/candidates-tried-in-a-cycle.md)
+- [One slow host made a cell of 252 servers open every link](bugs/recovery/slow-rack-opens-every-link.md)
 - [Writes wait if the only spare server holds a diverged copy](bugs/recovery/diverged-spare-blocks-writes.md)
 - [The drain of a slow or full server waited for 15 minutes](bugs/recovery/drain-awaits-full-server.md)
 - [A drain's copy restarted from block 0](bugs/recovery/drain-restarts-from-block-zero.md)

@@ -7,7 +7,7 @@
 namespace buddy {
 namespace {
 
-// Of all members that probe every server of a large cluster.
+// Of all members that probe every server.
 constexpr size_t kMaxFleetConnectionCount = 16'384;
 // A member that waits for its turn repeats its request within this time.
 constexpr Duration kRequestLifetime = 2 * kReportRepeatInterval;
@@ -40,7 +40,7 @@ bool CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
                                                   &proto::LinkReport::peer) > 0)) {
     return false;
   }
-  const bool is_large = state.disks.size() > kMaxProbedDiskCount;
+  const bool is_large = state.disks.size() * state.disks.size() > kMaxFleetConnectionCount;
   const bool has_probed_rack = now < next_request_time + kStallBound;
   const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe(member);
   next_request_time = now + (probes_fleet ? kStallBound : kReportRepeatInterval);

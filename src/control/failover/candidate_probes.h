@@ -7,8 +7,7 @@
 
 namespace buddy {
 
-// Up to this many disks, every member can probe all of them at once. It also bounds the entries of
-// one report that a search for a candidate visits.
+// Bounds the entries of one report that a search for a candidate visits.
 inline constexpr size_t kMaxProbedDiskCount = 256;
 
 // Whether the sender of `message` has several silent links to disks that the leader hears.
@@ -18,9 +17,9 @@ bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& me
 // a grant and a connect timeout. This asks it to connect to all of them at once. Its next reports
 // then list the reachable ones.
 //
-// Above kMaxProbedDiskCount disks, a partition would open too many connections that way. A member
-// then probes its own rack first. If that fails, a few members at a time probe every server. They
-// take turns, and repeated probes leave half of that capacity to first ones.
+// Unless the budget of connections lets every member do that at once, a member probes its own rack
+// first. If that fails, a few members at a time probe every server. They take turns, and repeated
+// probes leave half of the budget to first ones.
 class CandidateProbes {
  public:
   CandidateProbes(LeaderContext& context, ServerSessions& sessions)

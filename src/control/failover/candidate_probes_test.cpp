@@ -1,3 +1,5 @@
+#include <utility>
+
 #include <gtest/gtest.h>
 
 #include "control/testing/fake_cluster.h"
@@ -19,7 +21,7 @@ class CandidateProbesTest : public testing::Test, public FakeCluster {
     size_t fleet_probe_count = 0;
   };
 
-  CandidateProbesTest() : FakeCluster(kServerCount) {
+  explicit CandidateProbesTest(size_t server_count = kServerCount) : FakeCluster(server_count) {
     create_volumes("v", 200);
     std::map<DiskId, const Volume*> volumes_by_primary;
     for (const auto& [id, volume] : get_state().volumes)
@@ -44,7 +46,8 @@ class CandidateProbesTest : public testing::Test, public FakeCluster {
       }
       world.run_for(kHeartbeatInterval - 1ms * static_cast<int64_t>(member_count));
       for (Member& member : senders) {
-        if (member.server->received.probed_disks_size() == kServerCount - 1)
+        if (std::cmp_equal(member.server->received.probed_disks_size(),
+                           get_state().servers.size() - 1))
           ++member.fleet_probe_count;
       }
     }
@@ -78,6 +81,16 @@ TEST_F(CandidateProbesTest, RepeatedProbesDoNotDelayTheFirstOfAnotherMember) {
   send_reports(/*member_count=*/32, 8s);
   send_reports(/*member_count=*/33, 1600ms);
   EXPECT_EQ(members[32].fleet_probe_count, 1U);
+}
+
+class RecommendedCellProbesTest : public CandidateProbesTest {
+ protected:
+  RecommendedCellProbesTest() : CandidateProbesTest(/*server_count=*/256) {}
+};
+
+TEST_F(RecommendedCellProbesTest, BudgetLimitsTheMembersThatProbeEveryServer) {
+  send_reports(/*member_count=*/100, 4s);
+  EXPECT_EQ(std::ranges::count_if(members, &Member::fleet_probe_count), 16'384 / 256);
 }
 
 }  // namespace

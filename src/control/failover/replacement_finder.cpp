@@ -22,8 +22,7 @@ bool is_limited_by_space(const LeaderContext& context, const Volume& volume, con
 }
 
 bool is_limited_by_partition(const LeaderContext& context, const proto::ServerMessage& message) {
-  if (context.state.disks.size() <= kMaxProbedDiskCount || !is_partitioned(context, message))
-    return false;
+  if (!is_partitioned(context, message)) return false;
   // Until the probes have found a link or covered the fleet, any disk is worth an attempt.
   return !message.links().empty() ||
          std::cmp_greater(message.unreachable_peers_size(), kMaxProbedDiskCount);
@@ -127,8 +126,9 @@ const Disk* ReplacementFinder::find_usable_disk() const {
 bool ReplacementFinder::request_probes(CandidateProbes& probes, const Disk* replacement) const {
   if (!linked_disks_)
     return replacement != nullptr && probes.request_probes(member_, replacement, message_);
-  return may_join_empty() && (replacement == nullptr || is_reported_faulty(*replacement)) &&
-         probes.request_probes(member_, nullptr, message_);
+  const bool is_usable = replacement != nullptr && !is_reported_faulty(*replacement) &&
+                         !is_limited_by_space(context_, volume_, *replacement);
+  return may_join_empty() && !is_usable && probes.request_probes(member_, nullptr, message_);
 }
 
 const Disk* ReplacementFinder::find_empty_buddy(bool ignores_floor) const {
