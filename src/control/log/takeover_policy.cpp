@@ -82,6 +82,7 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
     ++takeover_count_;
     series_start_time_ = now;
     restart_timeout(now);
+    isolation_start_time_.reset();
   } else if (now - series_start_time_ >= kSteadyPeriod &&
              !is_bug_seeded("steady_leader_keeps_takeover_backoff")) {
     takeover_count_ = 0;
@@ -94,15 +95,17 @@ void TakeoverPolicy::record_busy_time(Duration busy_time) {
 }
 
 void TakeoverPolicy::record_leadership(MonotonicTime now) {
+  isolation_start_time_.reset();
   if (std::exchange(is_report_takeover_, false))
     next_report_takeover_time_ = now + kReportTakeoverInterval;
 }
 
+// An isolated leader still appends, so a takeover that loses to its record does not end the
+// isolation.
 void TakeoverPolicy::restart_timeout(MonotonicTime now) {
   progress_time_ = read_time_ = needed_time_ = now;
   log_silence_ = {};
   heartbeat_time_.reset();
-  isolation_start_time_.reset();
 }
 
 // A log that delays reads also delays the leader's append, so a slow read counts as a fast one.

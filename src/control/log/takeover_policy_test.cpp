@@ -78,6 +78,16 @@ TEST_F(TakeoverPolicyTest, ReplacesALeaderThatMissesOneDiskOnlyForAReportAndOnly
   EXPECT_FALSE(append_records(1000, kLivenessInterval, heartbeats));
 }
 
+TEST_F(TakeoverPolicyTest, RetriesAtOnceIfAnIsolatedLeadersRecordPrecedesTheTakeover) {
+  constexpr HeartbeatSummary kIsolatedLeader{3, 9, /*is_leader_needed=*/true};
+  EXPECT_FALSE(append_records(15, kLivenessInterval, kIsolatedLeader));
+  EXPECT_TRUE(append_records(2, kLivenessInterval, kIsolatedLeader));
+  policy_.restart_timeout(now_);  // The takeover has failed.
+  EXPECT_TRUE(append_records(1, 0s, kIsolatedLeader));
+  record_takeovers(1);
+  EXPECT_FALSE(append_records(15, kLivenessInterval, kIsolatedLeader));
+}
+
 TEST_F(TakeoverPolicyTest, PostponesReadsOnlyWhileAnIdleLeaderSendsHeartbeatsAndRecords) {
   append_records(1, kIdleAppendInterval);
   advance_time(kIdleAppendInterval - 1ms, /*has_heartbeats=*/true);
