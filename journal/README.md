@@ -215,6 +215,7 @@ describes the present.
 - [A large damage report aborted every controller](bugs/control-plane/damage-report-exceeds-record.md)
 - [An empty disk was refused although volumes waited for a buddy](bugs/control-plane/empty-disk-refused-while-volumes-wait.md)
 - [A failed takeover delayed the next one for two minutes](bugs/control-plane/failed-takeover-uses-allowance.md)
+- [A takeover that lost a race waited another 1.5 s](bugs/control-plane/lost-takeover-restarts-isolation-timeout.md)
 - [Messages above 16 MiB aborted controllers and servers](bugs/control-plane/message-exceeds-frame.md)
 - [A new NBD client cannot open a healthy volume without the control plane](bugs/control-plane/new-client-needs-the-control-plane.md)
 - [With 90,000 copies on an event loop, a restart never finished](bugs/control-plane/reconfigurations-time-out-together.md)

@@ -48,3 +48,6 @@ cores: one ownership model takes 330 s, and `OvercommitTest.FillsUnevenlyTo85Per
 
 A failed stage no longer ends the run. The stages behind `end-to-end` had printed nothing while it failed, which hid one failing unit test
 and four findings of clang-tidy.
+
+A later full run with 32 jobs took 1,300 s, at a load average of about 50 and with most of the builds in the compiler cache. The background
+stages took 1,270 s of that: 160 s for `seeded-bugs`, 563 s for `simulated-unit`, 260 s for `tidy` and 283 s for `model`.
