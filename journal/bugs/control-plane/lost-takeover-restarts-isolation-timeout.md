@@ -13,6 +13,7 @@ takeover, the takeover fails. That restarted every timeout, including the 1.5 s 
 **Fix.** Only a new leader, or a read that shows no isolation, restarts that timeout. So the standby tries again at once.
 
 **Measured.** In that test under load, the time from the first attempt to the new leader exceeded 1.5 s in 2 of 24 runs before the
-fix. After it, the longest of 64 runs was 10 ms.
+fix. After it, the longest of 64 runs was 10 ms, but none of them lost the race. Of 30 more runs, six at a time on four cores, one
+lost it, and had a new leader after 112 ms.
 
 **Test.** `TakeoverPolicyTest.RetriesAtOnceIfAnIsolatedLeadersRecordPrecedesTheTakeover`.
