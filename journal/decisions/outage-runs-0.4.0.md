@@ -19,3 +19,6 @@ the machines, the outage, the heal, five more minutes and the read-back take abo
 | A tenth of the fleet at the full load per server for the whole hour, and then the full fleet at a tenth of the load | Taken. Cells share only the root, the control hosts, the clients and the zone budget, so the first run is one cell of the real thing, and the second has all that is shared |
 
 Neither run shows 400,000 writes/s.
+
+The full fleet raised a third question, for the last 9 core-hours: does one starved host still start a storm in a cell of 252 servers
+once members no longer probe every disk? The tunnels' cost per packet is part of that storm, so one machine cannot answer it.
