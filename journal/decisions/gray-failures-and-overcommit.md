@@ -24,6 +24,20 @@ Four scripts had shown the faults of 0.3.0. Each starts a local cluster on tmpfs
 | 102 | 164, against 4.35 before; 4.4 | **No** | 1.6 |
 | 103 | 5.1; 4.6 | Yes | 0.7 |
 
+Seed 102 led to [one score for a disk's reads and writes](../bugs/recovery/slow-reads-and-writes-cancel.md). The commits before and after it then alternated, with three other drills running beside them.
+
+| seeds 101; 102; 103 | `384fd4ce` | `ac00d275`, with the fix |
+| --- | --- | --- |
+| The disk is confirmed after, s | 56; 38; 65 | 35; 47; 44 |
+| p99 of the affected volumes, ms | 106; 123; 43 | 111; 41; 9.2 |
+| p99 of the others, ms | 6.9; 5.6; 6.9 | 6.7; 6.9; 9.2 |
+
+So the earlier confirmation does not meet the p99 goal, and all six runs missed it. A seed does not fix the placement. The next step is to check that the remaining slow writes are those of volumes with both members
+on suspects, and to give such a volume its full copy without the wait.
+
+The other drills of those runs gave the same figures on both commits, and `docs/results.md` has those of the later one. The exceptions were one stall of 1.69 s in `server-kill` at `384fd4ce`, which began 1.7 s after the
+kill and is unexplained, and 111 needless commits in one run of `tenant/disk-reads` at `ac00d275`, in which no server was found slow. `overload.toml` stalled for 13.3 to 14.7 s in all six, against 15.2 s in [overload.md](overload.md).
+
 ## Overcommit
 
 `benchmarks/overcommit.py` sells all the space of 9 servers of 256 MiB at `overcommit_percent=200`, on ext4. That is 220 volumes, which reserve 176% of the
