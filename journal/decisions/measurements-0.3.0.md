@@ -68,3 +68,46 @@ alternate with an earlier version, and the host's speed drifts by 20%, so only l
 
 `restart` printed a log of 0 to 1 MiB, where 0.1.0 had 497 MiB. It reads that metric only after the restart, so these runs do not show how long the
 log was at the kill. The manual therefore no longer says that the logs were full.
+
+## Reference runs
+
+These are three [reference runs](../../docs/reference-run.md) on 20 virtual machines with ext4, the last on another set of
+machines. They tunnel their traffic on their own cores, and the server hosts were up to 75% busy. Each run had about
+10,200 affected volumes with one failover each, and no wrong read, error or full copy. A p99 is that of writes in the
+worst 10 s, and misses are bold.
+
+| | run 1 | run 2 | run 3 | goal |
+| --- | --- | --- | --- | --- |
+| p99 before the cut, unaffected volumes, ms | 59 | 66 | 295 | |
+| p99 after the heal, unaffected volumes, ms | **86** | **344** | 115 | 1.2 times |
+| p99 before the cut, affected volumes, ms | 64 | 74 | 262 | |
+| p99 after the heal, affected volumes, ms | 74 | **205** | 123 | 1.2 times |
+| p99 of a bare TCP echo before the cut, ms | 22 | 25 | 42 | |
+| The same after the heal, ms | 18 | 15 | 13 | |
+| Most processor time stolen from one server host, % | 27 | 45 | 43 | |
+| Longest stall before the cut, ms | 156 | 188 | **697** | 500 |
+| Longest stall at the cut, ms | **750** | **716** | **756** | 500 |
+| Longest stall after the heal, ms | **229** | **762** | 311 | 50 more than before |
+| Time to two copies, s | 39 | **66** | 37 | 40 |
+| Time until the primaries are back, s | 34 | 34 | 36 | 100 |
+| Replayed / changed bytes | 1.01 | 1.00 | 1.00 | 1.1 |
+
+The hypervisor takes up to two thirds of a host's processor time for tens of seconds, which exceeds the margin of
+these goals. A slow probe's stall counts from the cut, although the probe is sent up to 550 ms later.
+
+### Variants
+
+Each row is one run. Only the capped one is from the same commit as the runs above.
+
+| variant | figure | result | goal |
+| --- | --- | --- | --- |
+| 150,000 volumes, a tenth of them probed | Stall of 99% of the affected volumes | 0.97 s | 1 s |
+| | Longest stall | 1.25 s | 1.5 s |
+| One server killed | Longest stall | 115 ms | 250 ms |
+| Three servers paused in turn | Longest stall | **393 ms** | 250 ms |
+| An hour without a fault, on 102 servers with 7,650 volumes and hosts at up to 59% | False failovers, 271 of them at one time | **273** | 7 |
+| | Longest stall at that time | 655 ms | 770 ms, the longest otherwise |
+| Each server host capped at 390 Mbit/s, which the outage saturates, with 0.5% loss | Commits in the outage per affected volume | **1.06** | 1.02 |
+| | Longest stall in the outage | **10.0 s** | 5 s |
+| | Longest stall after the heal | **6.0 s** | 5 s |
+| | Time to two copies | 90 s | |

@@ -22,3 +22,38 @@ Neither run shows 400,000 writes/s.
 
 The full fleet raised a third question, for the last 9 core-hours: does one starved host still start a storm in a cell of 252 servers
 once members no longer probe every disk? The tunnels' cost per packet is part of that storm, so one machine cannot answer it.
+
+[Results](../../docs/results.md#separate-machines) has the figures. This is what they do not show.
+
+## Earlier runs, whose records are lost
+
+198 servers in three cells had no wrong read or lost write, and read 56 GiB back. New leaders existed after 0.26 to 0.37 s, with one etcd term per cell, and
+the heal took 1.03 requests per commit, against 4.0 for 0.3.0. The stall at the cut had a median of 0.73 s and a p99 of 1.8 s, or 1.1 s without the
+client hosts that lost time to the hypervisor. One busy volume stalled for 7 s. These figures are from notes, so the manual does not quote them.
+
+## A tenth of the fleet
+
+- The 99% stall of the report, 3.1 s, is that of the whole run. The cut's own figure is hidden, because a volume records only its longest stall.
+- The timer with real-time priority saw no pause over 0.26 s, and so excused nothing. Steal time shows the starved hosts, which the timer misses: a host that
+  loses 65% of its time in slices of 20 ms never pauses for 100 ms, but its echo takes up to 1.6 s.
+- **Wrong guess:** that the bursts of 2,000 commits in the hour were false failovers. Each was all 17 servers of one host, which the controllers also
+  stopped hearing, or whose disk hung. In one, that host's own sampler was blocked for 2.2 s.
+- `status` estimated 18 minutes for the heal at 150 s, from the slowest flow's rate. It took another 5.
+
+## The full fleet
+
+**Wrong guess:** that the rehearsal had shown nothing to fix, because all its long stalls were on starved hosts. It had 0.47 cores per server, and a host was a twelfth of
+the cell. The full fleet had 0.12 cores, and a host was a sixth. A rehearsal should have the density of the real run, and not only its load per server.
+
+| seconds of the load | what happened |
+| --- | --- |
+| 21 | A host of cell 1 loses 45 to 60% of its time. Within 10 s, all six hosts go from 22,000 to 100,000 segments/s and 94% busy, with 20,000 to 56,000 new connections each |
+| 70 | The cut. 10,000 volumes of that cell are degraded. 242 then stay unavailable, 232 of them because a temporary buddy was in its primary's zone |
+| 95 | The storm ends, probably because two of its hosts are gone |
+| 670 to 902 | The heal, without a storm |
+| 950 | A client host loses about 60% of its time, and opens 600,000 connections in three minutes. Its complaints cause about 10,000 partner requests/s |
+| 1,050 | A host of cell 5 loses 55% for half a minute. That cell's storm runs until the end, 7 minutes later, with under 10% stolen from that host |
+
+The bench writes its result only after the read-back, which the storm kept from ending. With three minutes of machine time left, the clients were cut off
+from the cluster, so that their reads timed out and they wrote their results. Four of the eight had no unanswered request, and read about 9,200 MiB each, from
+which the 93% is estimated.
