@@ -57,3 +57,16 @@ the cell. The full fleet had 0.12 cores, and a host was a sixth. A rehearsal sho
 The bench writes its result only after the read-back, which the storm kept from ending. With three minutes of machine time left, the clients were cut off
 from the cluster, so that their reads timed out and they wrote their results. Four of the eight had no unanswered request, and read about 9,200 MiB each, from
 which the 93% is estimated.
+
+## One cell with a starved host
+
+One cell of the full fleet ran alone on 11 hosts, with its share of the load. For 30 s, real-time loops took the cores of one server host. Each row is one run.
+
+| build | share taken; length of a slice | connections opened per server host | commits | longest stall | storm |
+| --- | --- | --- | --- | --- | --- |
+| `384fd4ce`, before the change | 70%; 20 to 80 ms | 800 to 1,600 | 1 | 0.43 s | No |
+| `b5ee82fe`, after it | 88%; 90 to 350 ms | 1,200 to 1,900 | 3,624 | 4.3 s | No |
+| `384fd4ce` | The same | 1,100 to 1,700 | 2,521 | 3.2 s | No |
+
+**Wrong guess:** that such loops imitate a hypervisor. The old build did not storm either, so these runs say nothing about the change. Interrupts still run during
+a loop, and the hosts were of another type. Both builds had about 70,000 partner requests in those 30 s, and were healthy 25 to 45 s later.
