@@ -34,11 +34,39 @@ processor time for a connection, so it shows the amplification, but not the feed
 space now counts as unusable, so that a full partner does not hide the others. The budget of 16,384 connections holds at every size too. Up to
 128 disks it covers every member, so they still probe all disks at once. That saves the second which the rack's turn takes, and includes slow disks.
 
-**Cost.** With 129 to 256 disks, members that reach neither a partner nor their rack now wait 1 s longer, probe one healthy disk of each server, and take turns:
+**Cost.** With 129 to 256 disks, members that reach neither a partner nor a nearby server now wait 1 s longer, probe one healthy disk of each server, and take turns:
 66 per 5 s among 252 servers. A partitioned member of a smaller cluster may take a linked buddy in its own zone, although it could reach another zone.
 
-**Not fixed.** The number of partner requests is the same. If every link is slow, members still open half as many connections as before.
+## A rack that is one host
+
+The table above gave each server its own host, so each member had a usable partner in its rack. That was not the layout of the run, and commit 3c544e97
+was a regression in that layout: the rack has no independent disk, so a partition between the zones made every member wait for a turn. The first probe now
+includes four servers of the zone's other racks. These are two seeds with six hosts: new connections; the longest write.
+
+| rule | one rack silent | one rack slow | zones partitioned |
+| --- | --- | --- | --- |
+| Before | 8,310-8,318; 1.1 s | 8,768-8,921; 3.3-4.4 s | 24,989-25,050; 2.0 s |
+| 3c544e97 | 159-170; 1.1 s | 4,256-4,390; 2.8-3.0 s | 12,610-12,815; 6.0-6.1 s |
+| With the sample of the zone (chosen) | 330-338; 1.1 s | 5,351-5,772; 3.8 s | 935-993; 2.0 s |
+
+## Real processes
+
+`benchmarks/reference rehearse --servers-per-host 42` ran 6,000 volumes and 8,000 requests/s on a tmpfs, on 14 cores of a shared machine that was 68 to 84% busy in
+the second pair of runs. One host had one core, and was paused for 50 to 180 ms at a time, 60% of 20 s. The builds alternated. "After" is 3c544e97.
+
+| | connections opened by the servers in 36 s | reconfigurations | longest stall, s |
+| --- | --- | --- | --- |
+| Before | 1,701; 1,403; 1,625 | 2,780; 2,649; 1,785 | 3.9; 8.9; 14.8 |
+| After | 340; 1,388; 100 | 1,675; 2,915; 1,817 | 4.4; 21.7; 2.7 |
+| Before and after, with 12,000 requests/s and the other hosts on 7 cores, which saturated them | 3,945 and 2,856 | 3,043 and 2,769 | 16.9 and 18.9 |
+
+Neither build showed the storm, so these runs do not prove that it is gone. The stalls vary too much to compare. In the run with 21.7 s, the median write
+still took 139 ms after the pauses. The cause was not established. No run had a wrong read, a lost write or a failed request.
+
+**Not fixed.** The number of partner requests is the same. The members of a slow host still probe every server, since they have no timely link. If every link is slow,
+members open half as many connections as before. Not tried: no probes while the other member is complete and reports healthy links. The client may not reach that member.
 
 **Tests.** `SlowRackTest.MembersWithALinkedCandidateOpenFewConnections` counts 41 connections, and 865 without the fix.
+`MembersOfSingleHostRacksFindCandidatesInTheirZone` covers the sample of the zone.
 `RecommendedCellProbesTest.BudgetLimitsTheMembersThatProbeEveryServer` counts 64 of 100 members, and all 100 without it.
 The simulator passed 2,000 seeds from 2212000000, and 4,000 from 2211000000 with `--hold-faults`. Their longest stall, 4.9 s, is the same without the fix.

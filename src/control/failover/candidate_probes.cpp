@@ -11,11 +11,29 @@ namespace {
 constexpr size_t kMaxFleetConnectionCount = 16'384;
 // A member that waits for its turn repeats its request within this time.
 constexpr Duration kRequestLifetime = 2 * kReportRepeatInterval;
+// Of other racks. A rack may be one host, which has no candidate.
+constexpr size_t kZoneSampleCount = 4;
 // One silent link is the fault of that pair alone.
 constexpr int64_t kMinSilentPeerCount = 2;
 
 bool is_heard(const LeaderContext& context, const Disk* disk) {
   return disk != nullptr && context.monitor.get_remaining_heartbeat_time(*disk) > 0s;
+}
+
+// Disks of the other racks in the zone of `member`. The sample depends on `member`, to spread the
+// load.
+std::vector<const Disk*> sample_zone_disks(const LeaderContext& context, const Disk& member) {
+  std::vector<const Disk*> disks;
+  for (const Disk* disk : context.state.disks_by_index) {
+    if (disk->server->zone_index == member.server->zone_index &&
+        disk->server->rack_index != member.server->rack_index && is_heard(context, disk))
+      disks.push_back(disk);
+  }
+  if (disks.size() <= kZoneSampleCount) return disks;
+  const auto offset = static_cast<ptrdiff_t>(to_integer(member.id) % disks.size());
+  std::ranges::rotate(disks, disks.begin() + offset);
+  disks.resize(kZoneSampleCount);
+  return disks;
 }
 
 }  // namespace
@@ -44,12 +62,14 @@ bool CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
   const bool has_probed_rack = now < next_request_time + kStallBound;
   const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe(member);
   next_request_time = now + (probes_fleet ? kStallBound : kReportRepeatInterval);
+  const std::vector<const Disk*> zone_sample = sample_zone_disks(context_, member);
   std::vector<bool> is_server_probed(state.servers.size());
   int probed_count = 0;
   for (const Disk* disk : state.disks_by_index) {
     if (!are_independent(*disk, member) || !is_heard(context_, disk)) continue;
     if (is_large) {
-      const bool is_near = disk->server->rack_index == member.server->rack_index;
+      const bool is_near = disk->server->rack_index == member.server->rack_index ||
+                           std::ranges::count(zone_sample, disk) > 0;
       if (!(probes_fleet || is_near) || is_server_probed[disk->server->index] ||
           context_.monitor.get_status(*disk).condition != proto::CONDITION_HEALTHY) {
         continue;

@@ -18,8 +18,8 @@ bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& me
 // then list the reachable ones.
 //
 // Unless the budget of connections lets every member do that at once, a member probes its own rack
-// first. If that fails, a few members at a time probe every server. They take turns, and repeated
-// probes leave half of the budget to first ones.
+// and a sample of its zone first. If that fails, a few members at a time probe every server. They
+// take turns, and repeated probes leave half of the budget to first ones.
 class CandidateProbes {
  public:
   CandidateProbes(LeaderContext& context, ServerSessions& sessions)

@@ -11,8 +11,11 @@ class SlowRackTest : public StallTest {
   static constexpr uint32_t kServerCount = 252;
   static constexpr size_t kVolumeCount = 200;
 
-  SlowRackTest() {
-    start_cluster(make_stall_options(kServerCount));
+  // With a `host_count` of 6, each rack is one host. With 0, each server is.
+  void start_cell(uint32_t host_count) {
+    ClusterOptions options = make_stall_options(kServerCount);
+    options.host_count = host_count;
+    start_cluster(options);
     cluster->set_sample_probabilities(0, 0);
     for (volumes = {volume}; volumes.size() < kVolumeCount;)
       EXPECT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume()), 0));
@@ -49,6 +52,7 @@ class SlowRackTest : public StallTest {
 };
 
 TEST_F(SlowRackTest, MembersWithALinkedCandidateOpenFewConnections) {
+  start_cell(/*host_count=*/0);
   for (const SimulatedServer& inside : cluster->get_servers()) {
     for (const SimulatedServer& outside : cluster->get_servers()) {
       if (is_in_first_rack(inside) && !is_in_first_rack(outside))
@@ -58,6 +62,18 @@ TEST_F(SlowRackTest, MembersWithALinkedCandidateOpenFewConnections) {
   EXPECT_TRUE(run_load());
   // The members of the rack and their partners reconnect their silent links.
   EXPECT_LT(new_connections.size(), kServerCount);
+}
+
+TEST_F(SlowRackTest, MembersOfSingleHostRacksFindCandidatesInTheirZone) {
+  start_cell(/*host_count=*/6);
+  for (const SimulatedServer& first : cluster->get_servers()) {
+    for (const SimulatedServer& second : cluster->get_servers()) {
+      if (first.get_loop_options().front().zone < second.get_loop_options().front().zone)
+        partition_processes(first, second);
+    }
+  }
+  EXPECT_TRUE(run_load());
+  EXPECT_LT(new_connections.size(), 8 * kServerCount);
 }
 
 }  // namespace
