@@ -30,6 +30,24 @@ TEST(RouteServiceTest, NewLeaderServesTheSubscriptionsThatItReceivedAsAStandby) 
   EXPECT_EQ(Epoch{update.routes(0).epoch()}, cluster.get_volume().epoch);
 }
 
+// A successor that has deleted the volume would make that append fail.
+TEST(RouteServiceTest, NameLookupWaitsForTheNextAppend) {
+  FakeCluster cluster;
+  cluster.create_volumes("v", 1);
+  proto::RouteUpdate update;
+  const auto client = connect_controllers(
+      cluster.world.add_host("client"), cluster.addresses, {},
+      {.on_session_started = [] {},
+       .on_frame = [&](Frame& frame) { EXPECT_TRUE(frame.decode_message(update)); }});
+  cluster.wait_until([&] { return client->has_session(); });
+  cluster.log.set_conditions({.minimum_latency = 50ms, .maximum_latency = 50ms});
+  const uint64_t log_index = cluster.get_state().log_index;
+  client->send_to_leader(FrameType::kRouteRequest,
+                         parse_message<proto::RouteRequest>("names: 'v0'"));
+  cluster.wait_until([&] { return update.ByteSizeLong() > 0; });
+  EXPECT_GT(cluster.get_state().log_index, log_index);
+}
+
 TEST(RouteServiceTest, GatewayKeyGetsNoRouteOfAnotherHostsVolume) {
   FakeCluster cluster;
   cluster.create_volumes("v", 1);
