@@ -93,6 +93,26 @@ TEST_P(StormTest, LossOnEveryLinkKeepsTheStallBound) {
                    "repeated losses make one link seem slower than the others");
 }
 
+TEST_P(StormTest, SlowClientCausesNoReconfigurationAndNoReconnectLoop) {
+  is_above_capacity = true;
+  SimulatedHost& client = get_client().get_host();
+  std::set<uint64_t> connections;
+  get_network().set_link_observer([&](const StreamIdentity& stream, ByteSpan) {
+    if (&stream.source == &client) connections.insert(stream.connection_number);
+  });
+  const LinkConditions conditions{
+      .minimum_delay = 300ms, .maximum_delay = 2s, .loss_probability = 0.02};
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    get_network().get_link(client, server.get_host()).conditions = conditions;
+    get_network().get_link(server.get_host(), client).conditions = conditions;
+  }
+  run_load(20s);
+  get_network().set_link_observer({});
+  EXPECT_LE(connections.size(), 2 * cluster->get_servers().size());
+  check_known_miss(count_configurations(), kVolumeCount, /*max_ratio=*/6,
+                   "the client complains about each primary, although all its paths are slow");
+}
+
 TEST_P(StormTest, BacklogOnEveryDiskCausesNoReconfiguration) {
   is_above_capacity = true;
   for (const SimulatedServer& server : cluster->get_servers())
