@@ -68,5 +68,6 @@ members open half as many connections as before. Not tried: no probes while the 
 
 **Tests.** `SlowRackTest.MembersWithALinkedCandidateOpenFewConnections` counts 41 connections, and 865 without the fix.
 `MembersOfSingleHostRacksFindCandidatesInTheirZone` covers the sample of the zone.
+`MembersOfASlowHostOpenFewConnections` is a known miss, with 512 connections at its lighter load.
 `RecommendedCellProbesTest.BudgetLimitsTheMembersThatProbeEveryServer` counts 64 of 100 members, and all 100 without it.
 The simulator passed 2,000 seeds from 2212000000, and 4,000 from 2211000000 with `--hold-faults`. Their longest stall, 4.9 s, is the same without the fix.

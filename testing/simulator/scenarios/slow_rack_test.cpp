@@ -31,9 +31,10 @@ class SlowRackTest : public StallTest {
     return options.zone == "zone-0" && options.rack == "rack-0";
   }
 
-  // Writes to each volume twice in 2 s, and returns whether all writes finish in the stall bound.
-  bool run_load() {
-    for (size_t index = 0; index < 2 * kVolumeCount; ++index) {
+  // Writes to each volume once per second, and returns whether all writes finish 3 s afterwards.
+  bool run_load(size_t second_count = 2) {
+    const size_t write_count = second_count * kVolumeCount;
+    for (size_t index = 0; index < write_count; ++index) {
       get_client().submit_request(volumes[index % kVolumeCount], VolumeHistory::Kind::kWrite,
                                   index * kSectorsPerBlock, kSectorsPerBlock,
                                   [this](const Result<>& result) {
@@ -42,8 +43,8 @@ class SlowRackTest : public StallTest {
                                   });
       cluster->run_for(5ms);
     }
-    return cluster->run_until([this] { return finished_count == 2 * kVolumeCount; },
-                              kStallBound - 2s);
+    return cluster->run_until([&] { return finished_count == write_count; },
+                              /*timeout=*/3s);
   }
 
   std::vector<VolumeId> volumes;
@@ -74,6 +75,20 @@ TEST_F(SlowRackTest, MembersOfSingleHostRacksFindCandidatesInTheirZone) {
   }
   EXPECT_TRUE(run_load());
   EXPECT_LT(new_connections.size(), 8 * kServerCount);
+}
+
+TEST_F(SlowRackTest, MembersOfASlowHostOpenFewConnections) {
+  start_cell(/*host_count=*/6);
+  for (const SimulatedServer& first : cluster->get_servers()) {
+    for (const SimulatedServer& second : cluster->get_servers()) {
+      if (is_in_first_rack(first) != is_in_first_rack(second))
+        get_network().get_link(first.get_host(), second.get_host()).conditions.mean_batch_interval =
+            500ms;
+    }
+  }
+  EXPECT_TRUE(run_load(/*second_count=*/6));
+  check_known_miss(new_connections.size(), size_t{kServerCount}, /*max_ratio=*/8,
+                   "a member without a timely link probes every server");
 }
 
 }  // namespace
