@@ -1,10 +1,11 @@
 """Linux guests on both front ends run through an upgrade and a key rotation of three cells."""
 
 import shutil
+import time
 
 from block_guest import start_block_guest
 from gateways import Gateway
-from harness import GATEWAY_NAME, NEXT_BUDDY, Cluster, get_error, run_buddy
+from harness import GATEWAY_NAME, NEXT_BUDDY, Cluster, get_error, run_buddy, wait_until
 from test_guest import MEMORY_KIB
 from test_keys import create_key, write_config
 from upgrades import FAST_RETURN, list_executables, rotate_keys_during_kills, upgrade_during_kills
@@ -12,6 +13,15 @@ from verified_load import start_client_programs
 from vhost_user import attach_socket, get_qemu_arguments
 
 CELL_COUNT = 3
+# The guests saturate their volumes, so a replay may last until its deadline; see docs/recovery.md.
+HEAL_DEADLINE_SECONDS = 600
+
+
+def wait_for_heal(cluster):
+    start_time = time.monotonic()
+    wait_until(lambda: cluster.run("status", "--wait", 5, "--volumes-only", check=False
+                                   ).returncode == 0, "the replays end", HEAL_DEADLINE_SECONDS)
+    print(f"heal: {time.monotonic() - start_time:.0f} s")
 
 
 def attach_disk(cluster, volume_name, gateway_name, nbd_socket):
@@ -60,6 +70,7 @@ def test_guests_run_through_an_upgrade_and_a_rotation_of_cells(create_cluster, i
 
         check_guests("boot")
         upgrade_during_kills(cluster, check_clients)
+        wait_for_heal(upgraded)
         key_paths = [key_path, *(path for path in cluster.directory.glob("config/**/*.key")
                                  if path.read_text().startswith("buddy-key-v2"))]
         old_configs = [write_config(cluster, shutil.copy(path, image_directory / f"{index}.key"))
@@ -71,5 +82,5 @@ def test_guests_run_through_an_upgrade_and_a_rotation_of_cells(create_cluster, i
         result = run_buddy("bench", "--volume", "fio", "--force", "--duration", 0, config=config,
                            executable=NEXT_BUDDY, check=False)
         assert "predates a rotation" in get_error(result)
-    upgraded.wait_until_healthy()
+    wait_for_heal(upgraded)
     assert upgraded.get_status()["recopy"]["full_copy_bytes"] == 0
