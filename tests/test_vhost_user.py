@@ -13,6 +13,7 @@ import vhost_user
 from gateways import Gateway, get_gateway_name
 from guest_disks import VhostUserDisk
 from harness import BUDDY, KIB, MIB, wait_until
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_tool
 from qemu_monitor import QemuMonitor
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
@@ -191,6 +192,20 @@ def test_replacement_keeps_every_connection_as_it_is(cluster, gateway, exit_stac
     assert not os.path.exists(detached.path)
     gateway.restart()
     assert write_block(running) == vhost_user.STATUS_OK
+
+
+@shared_cluster
+@known_bug("the new process closes the connection, and removes the socket to reconnect to")
+def test_guest_that_is_fenced_before_a_replacement_gets_an_error(cluster, gateway):
+    with VhostUserDisk(gateway) as guest:
+        assert guest.write(0, b"a" * BLOCK)
+        cluster.run("volume", "fence", "--gateway", gateway.name)
+        gateway.replace()
+        wait_until(lambda: not os.path.exists(guest.path), "the socket is removed")
+        request = guest.start_write(0, b"b" * BLOCK)
+        with check_known_bug():
+            assert guest.wait_for(request, 3)
+        assert guest.finish(request) is None
 
 
 @shared_cluster
