@@ -28,6 +28,21 @@ No run had an error, a closed connection or a wrong byte. The table has the long
 A guest's figure is mostly its own scheduling: eight threads share one emulated processor. Run 1 had five cores, which builds also used. It
 failed after these steps by a mistake in the test, which tried a gateway's old key with a command that no such key may run.
 
+Three later runs had no error either:
+
+| run | commit | longest request of the libnbd writer, and of a guest | result |
+| --- | --- | --- | --- |
+| 3 | `b5ee82fe` | 0.10 s, 0.40 s | Every step passed. The last wait for a heal timed out after 120 s |
+| 4 | `b5ee82fe` | 0.04 s, 0.28 s | Stopped by hand during the second upgrade, to start run 5. `ok-to-stop` was waiting for a replay |
+| 5 | `22416cad` | 0.34 s, 0.85 s | Passed. From its first upgrade on, it was confined to five cores that other work also used |
+
+A guest that saturates its volume slows the replay to 20 to 250 KiB/s, as the latency feedback intends. A rolling restart then
+waits for minutes before the next zone. After run 3, the test's waits for a heal became the documented deadline of 600 s. It still allows each
+`cluster restart` only 300 s, so it may time out where the guests are faster.
+
+In run 3, `buddy status` showed `about 0 B remaining` for the last 90 s or so, while the replay still sent about 60 KiB/s. The deadline's
+floor derives from that estimate, so one that is too low could let a replay miss its deadline. That was not observed, and has no test.
+
 ## From 0.3.0
 
 `tests/guest/test_upgrade_from_release.py` deploys `cf285776` on loopback addresses, with a stand-in for ssh and systemd. It has a guest on
@@ -36,6 +51,8 @@ the changelog, moves to a key per host, adds a cell and restarts everything once
 
 The guests continued in all four runs, and no byte differed. Their longest requests across the stop took 12 to 38 s. Three of the eight took 31.0 s, which
 is QEMU's back-off of 1, 2, 4, 8 and 16 s. The longest request of the later steps took 1.04 s.
+
+A fifth run passed on `b5ee82fe`. One on `22416cad` passed every step up to the last rolling restart, which had no result when this was written. Its longest request across the stop took 41 s.
 
 | the manual said | what happened |
 | --- | --- |
