@@ -52,7 +52,9 @@ the changelog, moves to a key per host, adds a cell and restarts everything once
 The guests continued in all four runs, and no byte differed. Their longest requests across the stop took 12 to 38 s. Three of the eight took 31.0 s, which
 is QEMU's back-off of 1, 2, 4, 8 and 16 s. The longest request of the later steps took 1.04 s.
 
-A fifth run passed on `b5ee82fe`. One on `22416cad` passed every step up to the last rolling restart, which had no result when this was written. Its longest request across the stop took 41 s.
+A fifth run passed on `b5ee82fe`. One on `22416cad`, on five cores at a load average of 170, passed every step up to the last rolling restart,
+with 41 s for the longest request across the stop. It then timed out, so its file system was not checked. A restarted etcd member had exited with
+"another etcd member uses it". The probable cause is the stand-in for systemd, which waits only for the main process and lacks `Restart=always`. It is unchanged.
 
 | the manual said | what happened |
 | --- | --- |
