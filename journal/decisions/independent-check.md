@@ -148,3 +148,6 @@ report, and its successor reported only at its next scan. The verdict does not e
 
 A harsher variant of seven faults, which is not kept, killed one member while the other member and a controller were killed, paused or cut off, 111 times and without
 `ok-to-stop`. Its 929,429 requests passed every verdict.
+
+The whole run on 22416cad found a third bug, which the earlier rounds with a replaced gateway had missed: the detach must fall between the old process's last request and the new one's
+renewal. The new process then closes the vhost-user connection and removes the socket, so QEMU waits for ever. `volume fence` does not tell the gateway, and so reproduces it every time.
