@@ -307,7 +307,6 @@ describes the present.
 - [A pair with a backlog never found a timely server beyond its partners](bugs/recovery/backlog-misses-unmeasured-link.md)
 - [Heals at 70% use with mixed sizes stall busy volumes](bugs/recovery/bulk-window-starves-busy-volume.md)
 - [A copy tried unreachable candidates in a cycle](bugs/recovery/candidates-tried-in-a-cycle.md)
-- [One slow host made a cell of 252 servers open every link](bugs/recovery/slow-rack-opens-every-link.md)
 - [Writes wait if the only spare server holds a diverged copy](bugs/recovery/diverged-spare-blocks-writes.md)
 - [The drain of a slow or full server waited for 15 minutes](bugs/recovery/drain-awaits-full-server.md)
 - [A drain's copy restarted from block 0](bugs/recovery/drain-restarts-from-block-zero.md)
@@ -331,6 +330,7 @@ describes the present.
 - [The planner repeated a rejoin over a cut link without end](bugs/recovery/rejoin-behind-cut-link.md)
 - [Background repairs ignored the re-copy budget](bugs/recovery/repairs-outside-the-budget.md)
 - [A replay falls to 16 KiB/s when its path becomes longer](bugs/recovery/replay-behind-longer-path.md)
+- [One slow host made a cell of 252 servers open every link](bugs/recovery/slow-rack-opens-every-link.md)
 - [A throttled disk was confirmed late, or never](bugs/recovery/slow-reads-and-writes-cancel.md)
 - [Retransmissions and small packets exceeded the re-copy budget](bugs/recovery/uncharged-retransmissions.md)
 - [A drain kept a target behind a link that dropped large packets](bugs/recovery/undelivered-fill-counts-as-progress.md)
