@@ -174,8 +174,9 @@ class Cluster:
                              *options)["export"]
 
     def get_roles(self, volume_name):
-        """Returns the sorted roles of the volume's attachments."""
-        return sorted(entry["role"] for entry in self.get_volume(volume_name)["attachments"])
+        """Returns the sorted roles of the volume's attachments, or None while they are unknown."""
+        attachments = self.get_volume(volume_name)["attachments"]
+        return None if attachments is None else sorted(entry["role"] for entry in attachments)
 
     def wait_for_roles(self, volume_name, *roles):
         wait_until(lambda: self.get_roles(volume_name) == list(roles), f"the roles are {roles}")

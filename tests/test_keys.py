@@ -205,7 +205,7 @@ def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_dire
         cluster.create_volume(name)
         cluster.write_volume(name, data)
         cluster.run("snapshot", "create", f"{name}@first")
-        wait_until(lambda: not cluster.get_roles(name), "the writer has detached")
+        cluster.wait_for_roles(name)
     config = create_key(cluster, scratch_directory, "second", "gateway")
     orchestrator = create_key(cluster, scratch_directory, "nova", "orchestrator")
     gateway = Gateway(cluster)
