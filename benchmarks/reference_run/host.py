@@ -15,8 +15,9 @@ from pathlib import Path
 from buddy_drill.commands import Document, DrillError, run_program
 from buddy_drill.samplers import record_samples
 
+from .host_counters import read_host_counters
 from .plan import CUT_ZONE, HOST_DIRECTORY, Deployment, Plan
-from .probes import read_host_counters, record_pauses
+from .probes import record_pauses
 
 CLUSTER_PORTS = "7000-8999"
 PARTITION_TABLE = "table inet buddy_reference_run"
@@ -39,6 +40,7 @@ class HostRun(ExitStack):
         self._buddy = deployment.directory / "bundle/buddy"
         self._stop_event = threading.Event()
         self._daemons: dict[Path, subprocess.Popen[bytes]] = {}
+        self._process_ids: list[int] = []
         self._thread_errors: list[Exception] = []
 
     def prepare_host(self, probed_core_count: int | None) -> None:
@@ -60,7 +62,7 @@ class HostRun(ExitStack):
         self.enter_context(record_pauses(pauses_path, probed_core_count))
         self._start_sampler(
             self._record_directory / "counters.jsonl",
-            lambda: read_host_counters(self._data_directory),
+            lambda: read_host_counters(self._data_directory, self._process_ids.copy()),
             1,
         )
         if cut_period := self._plan.get_cut_period():
@@ -107,6 +109,7 @@ class HostRun(ExitStack):
                 stdout=subprocess.PIPE if has_pipes else log,
                 stderr=log,
             )
+        self._process_ids.append(process.pid)
         self.callback(process.wait)
         self.callback(process.kill)
         return process

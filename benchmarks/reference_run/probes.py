@@ -1,4 +1,4 @@
-"""Measures a host and the bare network beside the cluster."""
+"""Measures a host's pauses and the bare network beside the cluster."""
 
 import json
 import multiprocessing
@@ -10,8 +10,6 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-
-from buddy_drill.commands import Document
 
 ECHO_PORT = 6999
 ECHO_BYTES = 4096
@@ -88,21 +86,3 @@ def record_pauses(path: Path, core_count: int | None) -> Iterator[None]:
         for process in processes:
             process.kill()
             process.join()
-
-
-def read_host_counters(data_directory: Path) -> Document:
-    """Returns cumulative processor ticks and TCP segments, and the stores' allocated bytes."""
-    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-    names, values = (
-        line.split()
-        for line in Path("/proc/net/snmp").read_text().splitlines()
-        if line.startswith("Tcp:")
-    )
-    store_paths = data_directory.glob("*/*.store")
-    return {
-        "total_ticks": sum(ticks),
-        "busy_ticks": sum(ticks) - ticks[3] - ticks[4],
-        "stolen_ticks": ticks[7],
-        "received_segments": int(values[names.index("InSegs")]),
-        "store_bytes": sum(512 * path.stat().st_blocks for path in store_paths),
-    }

@@ -79,6 +79,15 @@ Json encode_listed_stalls(const BenchResult& result) {
   return stalls;
 }
 
+Json encode_resume_times(const BenchResult& result) {
+  Json times = Json::object();
+  for (const VolumeResult& volume : result.volumes) {
+    if (volume.resume_time == 0s) continue;
+    times[volume.name] = std::chrono::ceil<std::chrono::milliseconds>(volume.resume_time).count();
+  }
+  return times;
+}
+
 std::string format_latency_row(const char* title, const LatencyHistogram& histogram,
                                Duration duration) {
   std::string row = fmt::format("{:<10} {:>10} {:>10.0f}", title, histogram.get_count(),
@@ -155,6 +164,7 @@ std::string format_bench_json(const BenchResult& result) {
                          {"sample_seconds", to_seconds(result.sample_interval)},
                          {"timeline", encode_timeline(result)},
                          {"long_stalls", encode_listed_stalls(result)},
+                         {"resume_ms", encode_resume_times(result)},
                          {"volumes", encode_volumes(result)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }

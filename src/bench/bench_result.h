@@ -43,6 +43,8 @@ struct VolumeResult {
   uint64_t changed_bytes = 0;
   // It is among the volumes that are probed after each fault time.
   bool is_probed = false;
+  // The longest time from a fault to the completion of its probe. It is zero without such a probe.
+  Duration resume_time{};
 };
 
 // The requests whose intended send time lies in one sample interval.

@@ -115,7 +115,7 @@ void LoadGenerator::handle_event(const Event& event, MonotonicTime now) {
       return schedule_event(next);
     case EventKind::kIdleProbe:
       if (event.time >= load.last_write_time + options_.probes.interval) {
-        submit_probe(load, event.time, event.time);
+        submit_probe(load, event.time, std::nullopt);
       }
       next.time = load.last_write_time + options_.probes.interval;
       return schedule_event(next);
@@ -141,11 +141,12 @@ void LoadGenerator::submit_load(VolumeLoad& load, MonotonicTime intended_time) {
 }
 
 void LoadGenerator::submit_probe(VolumeLoad& load, MonotonicTime intended_time,
-                                 MonotonicTime stall_origin) {
+                                 std::optional<MonotonicTime> fault_time) {
   submit_request(load, {.kind = RequestKind::kProbe,
                         .range = load.accesses.generate_probe_range(random_),
                         .intended_time = intended_time,
-                        .stall_origin = stall_origin});
+                        .stall_origin = fault_time.value_or(intended_time),
+                        .is_fault_probe = fault_time.has_value()});
 }
 
 void LoadGenerator::submit_request(VolumeLoad& load, const BenchRequest& request) {
@@ -184,6 +185,9 @@ void LoadGenerator::record_latency(VolumeLoad& load, const BenchRequest& request
   const Duration latency = now - request.intended_time;
   record_stall(load, latency >= kMinSlowProbeLatency ? request.stall_origin : request.intended_time,
                now);
+  if (request.is_fault_probe) {
+    load.result.resume_time = std::max(load.result.resume_time, now - request.stall_origin);
+  }
   if (request.kind == RequestKind::kProbe) return;
   const uint64_t size_bytes = request.range.count * kBenchSectorBytes;
   result_.transferred_bytes += size_bytes;

@@ -54,7 +54,8 @@ class LoadGenerator {
   void handle_timer();
   void handle_event(const Event& event, MonotonicTime now);
   void submit_load(VolumeLoad& load, MonotonicTime intended_time);
-  void submit_probe(VolumeLoad& load, MonotonicTime intended_time, MonotonicTime stall_origin);
+  void submit_probe(VolumeLoad& load, MonotonicTime intended_time,
+                    std::optional<MonotonicTime> fault_time);
   void submit_request(VolumeLoad& load, const BenchRequest& request);
   void handle_completion(VolumeLoad& load, const BenchRequest& request);
   void record_latency(VolumeLoad& load, const BenchRequest& request, MonotonicTime now);

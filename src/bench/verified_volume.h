@@ -37,6 +37,7 @@ struct BenchRequest {
   MonotonicTime intended_time;
   // Where its wait starts if it is slow: intended_time, or the fault time for an aimed probe.
   MonotonicTime stall_origin;
+  bool is_fault_probe = false;
 
   bool is_read() const { return kind == RequestKind::kRead || kind == RequestKind::kFinalRead; }
 };
