@@ -80,7 +80,9 @@ SimulatedConnection::SimulatedConnection(SimulatedNetwork& network, uint64_t num
 
 std::unique_ptr<Stream> SimulatedConnection::open() {
   server_.is_open = false;
-  handshake_event_.start(generate_delay(client_) + generate_delay(server_));
+  const Duration processing_time =
+      process_segments(client_, is_processor_full(client_) ? 0 : 1) - queue_.get_time();
+  handshake_event_.start(2 * processing_time + generate_delay(client_) + generate_delay(server_));
   return std::make_unique<OpenStream>(shared_from_this(), client_);
 }
 
@@ -128,11 +130,12 @@ void SimulatedConnection::drop_ends_on(const SimulatedHost& host) {
 
 void SimulatedConnection::attempt_handshake() {
   if (!network_.is_reachable(client_.host, server_.host) ||
-      !network_.is_reachable(server_.host, client_.host)) {
+      !network_.is_reachable(server_.host, client_.host) || is_processor_full(client_)) {
     handshake_event_.start(back_off(client_));
   } else if (!network_.listeners_.contains({server_.host.get_index(), port_})) {
     fail(client_, "connection refused");
   } else {
+    process_segments(client_, PacketProcessor::kHandshakeSegmentCount);
     is_established_ = true;
     server_.is_open = true;
     client_.retransmission_timeout = 0s;
@@ -173,6 +176,8 @@ void SimulatedConnection::send_unsent_bytes(End& end) {
     if (handlers->on_closed) handlers->on_closed({ErrorCode::kTimeout, "send deadline passed"});
     return;
   }
+  // The retransmission carries the bytes that have been added meanwhile.
+  if (is_processor_full(end)) return end.send_event.start(back_off(end));
   while (true) {
     const size_t window_bytes = kWindowBytes - (end.accepted_offset - end.delivered_offset);
     const size_t size_bytes = std::min({end.get_unsent_bytes(), window_bytes, kMaxSegmentBytes});
@@ -200,13 +205,30 @@ void SimulatedConnection::probe_zero_window(End& end) {
   }
 }
 
+bool SimulatedConnection::is_processor_full(const End& end) const {
+  return std::ranges::any_of(end.link.processors, [this](const PacketProcessor* processor) {
+    return processor->busy_until > queue_.get_time() + PacketProcessor::kMaxDelay;
+  });
+}
+
+// The segments enter the processors of both machines at once, and their delays add up.
+Duration SimulatedConnection::process_segments(End& end, int64_t segment_count) {
+  const Duration now = queue_.get_time();
+  Duration end_time = now;
+  for (PacketProcessor* processor : end.link.processors) {
+    processor->segment_count += segment_count;
+    end_time += processor->enqueue_work(now, segment_count * processor->segment_time) - now;
+  }
+  return end_time;
+}
+
 void SimulatedConnection::push_segment(End& end, size_t size_bytes) {
   const LinkConditions& conditions = end.link.conditions;
-  Duration arrival_time = queue_.get_time();
+  Duration arrival_time = process_segments(end, 1);
   if (conditions.bytes_per_second != 0) {
     NetworkQueue& queue = conditions.is_queue_shared ? network_.shared_queue_ : end.link.own_queue;
     queue.bytes_per_second = conditions.bytes_per_second;
-    arrival_time = queue.enqueue_bytes(queue_.get_time(), size_bytes);
+    arrival_time = std::max(arrival_time, queue.enqueue_bytes(queue_.get_time(), size_bytes));
   }
   for (NetworkQueue* queue : end.link.shared_queues) {
     arrival_time = std::max(arrival_time, queue->enqueue_bytes(queue_.get_time(), size_bytes));

@@ -77,6 +77,9 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   void queue_bytes(End& end, ByteSpan bytes);
   void send_unsent_bytes(End& end);
   void probe_zero_window(End& end);
+  bool is_processor_full(const End& end) const;
+  // Returns when the segments will have passed the link's processors.
+  Duration process_segments(End& end, int64_t segment_count);
   void push_segment(End& end, size_t size_bytes);
   void handle_arrival(End& end);
   void run_handlers(End& end);

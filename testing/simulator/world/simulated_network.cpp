@@ -60,6 +60,19 @@ SimulatedNetwork::Uplink& SimulatedNetwork::add_uplink(
   return uplink;
 }
 
+PacketProcessor& SimulatedNetwork::add_packet_processor(
+    const std::vector<const SimulatedHost*>& hosts, Duration segment_time) {
+  PacketProcessor& processor = processors_.emplace_back(PacketProcessor{segment_time});
+  for (const auto& [name, other] : hosts_) {
+    if (std::ranges::count(hosts, other) > 0) continue;
+    for (const SimulatedHost* host : hosts) {
+      get_link(*host, *other).processors.push_back(&processor);
+      get_link(*other, *host).processors.push_back(&processor);
+    }
+  }
+  return processor;
+}
+
 void SimulatedNetwork::block_link(const SimulatedHost& source, const SimulatedHost& destination) {
   ++get_link(source, destination).block_count;
 }

@@ -55,6 +55,23 @@ struct NetworkQueue {
   uint64_t total_bytes = 0;
 };
 
+// The processor time that one machine spends on the packets of all its processes, in both
+// directions. It serves them in order, and drops those that would wait for over kMaxDelay.
+struct PacketProcessor {
+  static constexpr Duration kMaxDelay = 1s;
+  // The cost of TCP's handshake and of the two sockets, as a number of segments.
+  static constexpr int64_t kHandshakeSegmentCount = 6;
+
+  // Returns when the work will have finished.
+  Duration enqueue_work(Duration now, Duration duration) {
+    return busy_until = std::max(now, busy_until) + duration;
+  }
+
+  Duration segment_time{};  // It may be changed.
+  Duration busy_until{};
+  int64_t segment_count = 0;
+};
+
 // One direction of one connection.
 struct StreamIdentity {
   uint64_t connection_number;
@@ -78,6 +95,7 @@ class SimulatedNetwork {
     NetworkQueue own_queue;
     // A segment enters all of these at once, and arrives when it has passed the slowest.
     std::vector<NetworkQueue*> shared_queues;
+    std::vector<PacketProcessor*> processors;
     std::map<std::string, uint64_t> bytes_by_port;
   };
 
@@ -105,6 +123,11 @@ class SimulatedNetwork {
   // Limits the traffic between `hosts` and all other existing hosts, in each direction. The result
   // lives as long as the network.
   Uplink& add_uplink(const std::vector<const SimulatedHost*>& hosts, uint64_t bytes_per_second);
+  // `hosts` share one machine, which handles their packets to and from all other existing hosts.
+  // The result lives as long as the network.
+  PacketProcessor& add_packet_processor(const std::vector<const SimulatedHost*>& hosts,
+                                        Duration segment_time);
+  uint64_t get_connection_count() const { return connection_count_; }
 
   // Drops the packets of one direction, until a matching unblock_link or heal_partitions.
   void block_link(const SimulatedHost& source, const SimulatedHost& destination);
@@ -146,6 +169,7 @@ class SimulatedNetwork {
   LinkConditions default_conditions_;
   NetworkQueue shared_queue_;
   std::deque<Uplink> uplinks_;
+  std::deque<PacketProcessor> processors_;
   Duration max_retransmission_timeout_ = 400ms;
   std::map<CellId, StreamObserver> send_observers_;
   std::map<CellId, StreamObserver> link_observers_;
