@@ -104,6 +104,7 @@ describes the present.
 - [Upgrades with running guests](decisions/upgrades-with-guests.md)
 - [One verdict, and figures per volume](decisions/verdict.md)
 - [Serving vhost-user-blk](decisions/vhost-user.md)
+- [Where the time goes in the outage at full size](decisions/where-the-time-goes.md)
 - [Both members drop their last batch](decisions/writer-evidence.md)
 - [The zone budget across cells](decisions/zone-budget-shares.md)
 

@@ -18,6 +18,7 @@ from reference_run.leaders import LeaderMover  # noqa: E402
 from reference_run.plan import ZONES, Hosts, Plan  # noqa: E402
 from reference_run.records import RunRecords  # noqa: E402
 from reference_run.report import TITLE_WIDTH, print_report  # noqa: E402
+from reference_run.time_report import print_time_report  # noqa: E402
 
 pytestmark = pytest.mark.quick
 
@@ -343,6 +344,30 @@ def test_load_through_gateways_has_its_own_table(run_report, records):
     report = run_report()
     assert report.periods["Write p50, ms"][0] == "2"
     assert report.gateway_periods[0]["Write p50, ms"][0] == "4"
+
+
+def test_time_report_has_the_end_of_each_phase_and_its_time_shares(tmp_path, capsys, records):
+    records["l0/host/bench.json"]["resume_ms"] = {"v0": 400, "v1": 9000}
+    records["l1/host/bench.json"]["resume_ms"] = {"v2": 700}
+    records["s0/host/links.jsonl"] = [
+        make_sample(second, bytes={"server/s0-1/in": BUDGET * (55 < second <= 58)})
+        for second in range(PLAN.duration)
+    ]
+    for sample in records["s0/host/counters.jsonl"]:
+        sample["user_ticks"] = sample["total_ticks"] * 4 // 100
+    print_time_report(load_records(tmp_path, records))
+    phases = {
+        line[:TITLE_WIDTH].strip(): line[TITLE_WIDTH:].split()
+        for line in capsys.readouterr().out.split("\n\n")[0].splitlines()
+    }
+    assert phases["Phases"] == ["failover", "clients", "replay", "primaries"]
+    # The volume v1 is not affected.
+    assert phases["Half had finished, s"] == ["0.4", "0.4", "8", "20"]
+    assert phases["The last had finished, s"] == ["0.7", "0.7", "8", "20"]
+    assert phases["Limit, s"][2] == "8"
+    assert phases["Product, computing, %"] == ["0", "0", "4", "4"]
+    assert phases["Interrupts, other processes, %"] == ["10", "10", "6", "6"]
+    assert phases["Idle, %"] == ["90"] * 4
 
 
 def test_long_run_is_refused_on_a_small_disk_unless_its_working_set_is_small():

@@ -120,6 +120,7 @@ def report_run(arguments: argparse.Namespace) -> bool:
     # Only the report needs numpy.
     from .records import RunRecords
     from .report import print_report
+    from .time_report import print_time_report
 
     def read_records(directories: list[Path]) -> RunRecords:
         return RunRecords(directories, arguments.max_pause_ms / 1000)
@@ -131,6 +132,8 @@ def report_run(arguments: argparse.Namespace) -> bool:
     }
     run = read_records(arguments.directories)
     is_passed = print_report(run, references, arguments.timeline)
+    if arguments.time:
+        print_time_report(run)
     if arguments.picture:
         from .picture import draw_picture  # Only the picture needs matplotlib.
 
@@ -214,6 +217,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--outage", type=Path, help="the records of the same load with --event outage")
     add("--max-pause-ms", type=float, default=100, help="a host with a longer pause has stalled")
     add("--timeline", action="store_true", help="also print every 10 s")
+    add("--time", action="store_true", help="also print where the time of each phase went")
     add("--picture", type=Path, help="also draw the verdicts and timelines into this PNG file")
     return parser
 

@@ -6,3 +6,45 @@ One machine cannot run 2,000 servers at 400,000 writes/s, and a rehearsal at a t
 
 1. Before any change: where do a request, the failover and the heal spend their time at full size and full load? A cut of one minute is enough for that.
 2. After the changes: does the fleet get through the ten-minute outage at that load?
+
+Both runs have 2,016 servers in eight cells, 150,000 volumes and 533,000 requests/s, of which 400,000 are writes. There are 168 server hosts and 48 client hosts of six
+cores, and six control hosts of eight. All are shared virtual machines, which tunnel every packet on their own cores. `benchmarks/reference report --time` prints
+the figures, and [its page](../../docs/reference-run.md#where-the-time-goes) says how each is counted. Each run was made once.
+
+## Before the changes: `d775d5ce`, with a cut of 60 s
+
+It carried 395,000 writes/s and read 125 GiB back, without a wrong read, a lost write or an error. The load ended 100 s after the heal, with 1,016 volumes still replaying.
+
+| | a write before the cut | failover, by server host | failover, by client host | replay | return of the primaries |
+| --- | --- | --- | --- | --- | --- |
+| Limit | p50 7.8 ms; p99 77 ms | 0.09 s | 0.09 s | 7.5 s | 7.5 s |
+| Half of the hosts had finished; the typical request | 12.3 ms | 3.5 s | 2.3 s | 66 s | 48 s |
+| 90% | | 4.5 s | 3.5 s | 113 s | 98 s |
+| The last; the slowest 1% | 279 ms | 6.3 s | 6.3 s | Over 121 s | Not in the run |
+| Over the limit | 1.6 times; 3.6 times | 69 times | 69 times | Over 16 times | |
+| Up to the 90%: Buddy computing | 8% | 11% | 10% | 8% | 8% |
+| Buddy in the kernel, sending and submitting I/O | 10% | 12% | 9% | 10% | 10% |
+| The tunnel, interrupts and kernel threads | 28% | 32% | 25% | 28% | 28% |
+| Taken by the hypervisor | 12% | 9% | 10% | 10% | 10% |
+| Idle during disk I/O; otherwise idle | 1%; 41% | 1%; 34% | 0%; 46% | 2%; 42% | 2%; 42% |
+| A disk request was outstanding | 78% | 82% | | 77% | 77% |
+| What they waited for | Two round trips of 3.75 ms | The clients | Their own uplink | The replay's pacing | The replay |
+| Taken from the last tenth of the hosts; from the others | | 14%; 9% | 30%; 8% | 31%; 8% | 25%; 8% |
+| Their work over the mean | | 1.06 | 1.01 | 0.98 | 1.01 |
+
+A host has finished the failover when its slowest volume has. By volume, half resumed after 1.0 s, 90% after 1.9 s and 99% after 3.5 s.
+
+**Packets are the scarce resource, and not cycles.** Buddy's own code takes 8% of a server host, and its profile is flat. The host receives 38,000 segments/s, including the
+tunnel's own, for 7,900 necessary messages. It makes 17,200 device writes/s for 4,760 writes of a copy.
+
+**The control plane is not the failover's bottleneck.** New leaders existed after 0.20 to 0.31 s, and had made 98.6% of the commits after about 1 s. A volume's
+time depended on its client's host: the median was 0.62 s on the best, and 3.4 s on the worst. In the first second, a client host opened about 1,500 connections, received
+72,000 segments instead of 45,000, and retransmitted 4,200. Its bare echo rose from 5 ms to between 0.1 and 1.4 s, which also delayed its unaffected volumes.
+**Wrong guess** of the last run: that the servers' processors limited the failover.
+
+**The replay waited.** It used 7% of the zone's budget on hosts that were 42% idle, because it yields to the guests' latency. It did not raise the p99. Its tail is the
+hosts that lost the most time to the hypervisor, whose jitter it takes for congestion. They had no more work than the others.
+
+**Slow hosts break the stall bound without any fault.** 47 volumes stalled for over 5 s, up to 9.8 s. Before the cut, those had a member or their client on a host that lost about half of its time.
+
+So the order of work was: the client's packets in a failover, slow hosts, the replay's tail, and then packets and device writes per request.
