@@ -101,7 +101,8 @@ def measure_primary_return(selection: HostSelection, hosts: list[str], limit: fl
     earlier_counts: Counter[str] = Counter()
     finish_seconds = dict.fromkeys(hosts, math.inf)
     for sample in selection.run.cluster.read_samples("primaries.jsonl"):
-        counts, seconds = Counter(sample["primary_counts"]), sample["end_time"] - plan.heal_time
+        counts: Counter[str] = Counter(sample["primary_counts"])
+        seconds = sample["end_time"] - plan.heal_time
         if sample["end_time"] < plan.fault_time:
             earlier_counts = counts
         for host in hosts if seconds > 0 else []:
