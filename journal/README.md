@@ -88,6 +88,7 @@ describes the present.
 - [Admitting a lost disk again](decisions/returning-disks.md)
 - [Capacity in simulated schedules](decisions/simulated-capacity.md)
 - [Simulator: design and findings](decisions/simulator.md)
+- [A client that is slow towards every server](decisions/slow-client.md)
 - [Four suspected stalls on slow links](decisions/slow-links-within-the-bound.md)
 - [Charging snapshots for what they hold](decisions/snapshot-space.md)
 - [Snapshots, clones and rollback](decisions/snapshots.md)

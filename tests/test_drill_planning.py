@@ -49,6 +49,7 @@ def test_every_shipped_scenario_loads():
         ("load.rat=1", "unknown key load.rat"),
         ("load.rate=fast", "load.rate is 'fast'"),
         ("events.0.action=explode", "action 'explode'"),
+        ("events.0.action=limit-packets", "packets_per_second"),
         ("events.7.at=1", "no table for events.7.at"),
         ("limits.stall=1", "limits.stall"),
     ],

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from .commands import Document, DrillError
 from .disks import ThrottledDisks
 from .local_cluster import LocalCluster
-from .network import Partition
+from .network import PacketLimit, Partition
 from .scenario import GRAY_ACTIONS, Event, Scenario
 from .topology import Process, TargetSelector
 
@@ -113,6 +113,8 @@ class FaultInjector:
         if event.action == "drop":
             hosts = {target.host for target in targets}
             return Partition(hosts, event.direction, event.percent).heal
+        if event.action == "limit-packets":
+            return PacketLimit({target.host for target in targets}, event.packets_per_second).remove
         if event.action == "throttle":
             self._limit_disks(targets, event.operations_per_second)
             return lambda: self._limit_disks(targets, 0)

@@ -27,6 +27,8 @@ LINK_OPTIONS = f"address {MAC_ADDRESS} mtu 9000 numtxqueues 1 numrxqueues 1"
 ZONE_PRIORITY = 10
 RACK_PRIORITY = 20
 FIRST_ROUTING_TABLE = 1000
+# PacketLimit charges each packet this in addition to its size.
+PACKET_OVERHEAD_BYTES = 10_000
 COUNTER_PATTERN = re.compile(r"([\d.]+)(?: \. ([\d.]+))? counter packets (\d+) bytes (\d+)")
 
 
@@ -176,6 +178,26 @@ def count_unmarked_fill_packets() -> int:
     """Returns the packets with fill data that FillCounters has seen without a low-priority DSCP."""
     listing = json.loads(run_program(["nft", "--json", "list counter ip fill unmarked"]))
     return int(listing["nftables"][-1]["counter"]["packets"])
+
+
+class PacketLimit:
+    """Imitates hosts that lack the processor time for their packets, and queue them for seconds."""
+
+    def __init__(self, hosts: set[str], packets_per_second: int) -> None:
+        self._hosts = hosts
+        self._replace_queues(
+            f"stab mtu 65536 overhead {PACKET_OVERHEAD_BYTES} tbf burst 256k latency 30s"
+            f" rate {8 * PACKET_OVERHEAD_BYTES * packets_per_second}bit",
+        )
+
+    def remove(self) -> None:
+        """Raises the rate, because deleting the queues would drop their packets."""
+        self._replace_queues("tbf burst 100m limit 2000m rate 100gbit")
+
+    def _replace_queues(self, options: str) -> None:
+        for host in self._hosts:
+            run_batch([*get_launcher(host), "tc"], [f"qdisc replace dev eth0 root {options}"])
+            run_batch(["tc"], [f"qdisc replace dev {get_interface(host)} root {options}"])
 
 
 class Partition:

@@ -15,7 +15,7 @@ Table = TypeVar("Table")
 Thresholds = dict[str, float | bool]
 
 # These leave their targets working.
-GRAY_ACTIONS = ("drop", "throttle")
+GRAY_ACTIONS = ("drop", "throttle", "limit-packets")
 ACTIONS = ("partition", "pause", "kill", "power-off", "wipe", "terminate", "command", *GRAY_ACTIONS)
 DIRECTIONS = ("both", "inbound", "outbound")
 MAX_EXTENSION_DEPTH = 8
@@ -109,6 +109,8 @@ class Event:
     # For "drop": the share of the packets. For "throttle": the disk's limit.
     percent: int = 0
     operations_per_second: int = 0
+    # For "limit-packets".
+    packets_per_second: int = 0
     repeat: int = 1
     one_by_one: bool = False
     period: float = 0
@@ -178,6 +180,10 @@ def validate_event(event: Event) -> None:
         raise DrillError(f'{prefix} needs both action = "command" and a command, or neither')
     if (event.action == "drop") != (0 < event.percent < 100):
         raise DrillError(f'{prefix} needs both action = "drop" and a percent of 1-99, or neither')
+    if (event.action == "limit-packets") != (event.packets_per_second > 0):
+        raise DrillError(
+            f'{prefix} needs both action = "limit-packets" and packets_per_second, or neither'
+        )
     if (event.action == "throttle") != bool(event.operations_per_second):
         raise DrillError(
             f'{prefix} needs both action = "throttle" and operations_per_second, or neither'

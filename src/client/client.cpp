@@ -263,7 +263,12 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void tick_links() {
     std::erase_if(context_.links, [](const auto& link) { return link.second.is_obsolete(); });
-    for (auto& [disk, link] : context_.links) link.handle_tick();
+    // They take turns, because a slow client admits few reconnects.
+    auto link = context_.links.upper_bound(last_reconnected_disk_);
+    for (size_t count = context_.links.size(); count > 0; --count, ++link) {
+      if (link == context_.links.end()) link = context_.links.begin();
+      if (link->second.handle_tick()) last_reconnected_disk_ = link->first;
+    }
   }
 
   void tick_sessions() {
@@ -280,6 +285,7 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
   ClientContext context_;
+  DiskId last_reconnected_disk_{};
   VolumeSession::ActiveList active_sessions_;
   boost::unordered_flat_map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
   boost::unordered_flat_map<VolumeId, std::weak_ptr<VolumeHandle>> open_volumes_;

@@ -27,7 +27,8 @@ struct ClientContext {
   // Creates the link if there is none.
   ServerLink& get_link(DiskId disk) {
     const ClientHello hello{.client = id, .server = disk};
-    return links.try_emplace(disk, runtime, *link_timer, addresses[disk], options, hello)
+    return links
+        .try_emplace(disk, runtime, *link_timer, shared_delay, addresses[disk], options, hello)
         .first->second;
   }
 
@@ -42,6 +43,7 @@ struct ClientContext {
   // They call handle_tick() of the links, and of the active sessions.
   std::unique_ptr<Timer> link_timer;
   std::unique_ptr<Timer> session_timer;
+  SharedDelay shared_delay{runtime};
   // Entries are never removed, because links refer to them.
   std::map<DiskId, std::string> addresses;
   std::map<DiskId, ServerLink> links;

@@ -14,10 +14,12 @@ constexpr Duration kUnusedTimeout = 5s;
 
 }  // namespace
 
-ServerLink::ServerLink(Runtime& runtime, Timer& tick_timer, const std::string& address,
-                       const ClientOptions& options, const ClientHello& hello)
+ServerLink::ServerLink(Runtime& runtime, Timer& tick_timer, SharedDelay& shared_delay,
+                       const std::string& address, const ClientOptions& options,
+                       const ClientHello& hello)
     : runtime_(runtime),
       tick_timer_(tick_timer),
+      shared_delay_(shared_delay),
       address_(address),
       options_(options),
       hello_(hello),
@@ -50,15 +52,20 @@ void ServerLink::probe_server() {
   if (monitor_.is_sample_older_than(kMinIdleTime)) send_ping();
 }
 
-void ServerLink::handle_tick() {
-  if (channel_ == nullptr) {
-    if (runtime_.get_time() >= next_connect_time_) open_channel();
-  } else if (monitor_.should_reconnect()) {
-    replace_silent_channel();
+void ServerLink::measure_shared_delay() {
+  if (is_ready() && monitor_.is_sample_older_than(0s) && shared_delay_.try_admit_ping())
+    send_ping();
+}
+
+bool ServerLink::handle_tick() {
+  const bool is_reconnecting = is_reconnect_due() && shared_delay_.try_admit_reconnect();
+  if (is_reconnecting) {
+    reconnect();
   } else if (is_send_queue_full()) {
     close_channel({ErrorCode::kTimeout, "the send queue is full of cancelled requests"});
   }
   schedule_tick_if_needed();
+  return is_reconnecting;
 }
 
 bool ServerLink::is_obsolete() const {
@@ -90,16 +97,24 @@ void ServerLink::open_channel() {
                               .on_closed = [this](const Error& error) { close_channel(error); }});
 }
 
-void ServerLink::replace_silent_channel() {
-  if (!is_ready() || monitor_.should_close() || is_send_queue_full() ||
-      is_bug_seeded("queued_client_channel_is_closed")) {
-    close_channel({ErrorCode::kTimeout, "the server does not answer"});
-    if (channel_ == nullptr) open_channel();
-  } else if (probe_channel_ == nullptr ||
-             runtime_.get_time() >=
-                 probe_channel_->get_last_receive_time() + ChannelMonitor::kReconnectTimeout) {
-    open_probe_channel();
-  }
+bool ServerLink::is_reconnect_due() const {
+  const MonotonicTime now = runtime_.get_time();
+  if (channel_ == nullptr) return now >= next_connect_time_;
+  if (!monitor_.should_reconnect()) return false;
+  return !can_keep_silent_channel() || probe_channel_ == nullptr ||
+         now >= probe_channel_->get_last_receive_time() +
+                    std::max(ChannelMonitor::kReconnectTimeout, get_min_timeout());
+}
+
+bool ServerLink::can_keep_silent_channel() const {
+  return is_ready() && !monitor_.should_close() && !is_send_queue_full() &&
+         !is_bug_seeded("queued_client_channel_is_closed");
+}
+
+void ServerLink::reconnect() {
+  if (can_keep_silent_channel()) return open_probe_channel();
+  if (channel_ != nullptr) close_channel({ErrorCode::kTimeout, "the server does not answer"});
+  if (channel_ == nullptr) open_channel();
 }
 
 void ServerLink::discard_channel(const Error& error) {
@@ -139,7 +154,10 @@ void ServerLink::handle_frame(Frame& frame) {
   last_error_.clear();
   has_answered_ = true;
   if (ClientPing ping; frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
-    return monitor_.record_echo(MonotonicTime(Duration(ping.time)));
+    const MonotonicTime now = runtime_.get_time();
+    const MonotonicTime ping_time = std::clamp(MonotonicTime(Duration(ping.time)), now - 1min, now);
+    shared_delay_.record_round_trip(get_disk(), now - ping_time);
+    return monitor_.record_echo(ping_time);
   }
   if (frame.type == PresenceProbe::kType) return send_padded_ping(std::move(frame.payload));
   if (ReconnectNotice notice; frame.type == notice.kType && frame.decode_header(notice)) {
@@ -162,7 +180,9 @@ void ServerLink::handle_frame(Frame& frame) {
   const auto [user, send_time, epoch] = entry->second;
   unanswered_requests_.erase(entry);
   const Duration latency = runtime_.get_time() - send_time;
-  monitor_.record_reply(send_time, latency - std::clamp(reply.server_time, 0ns, latency));
+  const Duration round_trip = latency - std::clamp(reply.server_time, 0ns, latency);
+  shared_delay_.record_round_trip(get_disk(), round_trip);
+  monitor_.record_reply(send_time, round_trip);
   monitor_.set_waiting(!unanswered_requests_.empty());
   user->handle_reply(*this, reply, std::move(frame.payload));
 }
@@ -176,7 +196,12 @@ void ServerLink::open_probe_channel() {
       connect_channel(runtime_, address_, options_.credential, Service::kServer,
                       {.on_ready = [this, address = address_] { adopt_probe_channel(address); },
                        .on_frame = [this](Frame& frame) { handle_frame(frame); },
-                       .on_closed = [this](const Error& error) { close_channel(error); }});
+                       .on_closed = [this](const Error& error) { handle_probe_close(error); }});
+}
+
+// A queue delays a handshake more than it does the first channel.
+void ServerLink::handle_probe_close(const Error& error) {
+  if (error.code != ErrorCode::kTimeout && !shared_delay_.is_client_slow()) close_channel(error);
 }
 
 void ServerLink::adopt_probe_channel(const std::string& address) {
@@ -209,7 +234,8 @@ void ServerLink::handle_health_change() {
   is_path_cut_ = false;
   probe_channel_.reset();
   const MonotonicTime wait_start_time = runtime_.get_time() - monitor_.get_detection_time();
-  if (is_unreachable() && is_ready() && wait_start_time >= get_last_receive_time() + kMinIdleTime) {
+  if (is_unreachable() && is_ready() && wait_start_time >= get_last_receive_time() + kMinIdleTime &&
+      shared_delay_.try_admit_reconnect()) {
     open_probe_channel();
     probe_timer_->start(monitor_.get_detection_time() / 3);
   }

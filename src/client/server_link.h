@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "client/client.h"
+#include "client/shared_delay.h"
 #include "health/channel_monitor.h"
 #include "rpc/channel.h"
 #include "rpc/client_messages.h"
@@ -34,8 +35,8 @@ class ServerLink final : private ChannelMonitor::Owner {
 
   // `address` outlives the link, and may change. The link starts `tick_timer` when it needs a
   // call of handle_tick().
-  ServerLink(Runtime& runtime, Timer& tick_timer, const std::string& address,
-             const ClientOptions& options, const ClientHello& hello);
+  ServerLink(Runtime& runtime, Timer& tick_timer, SharedDelay& shared_delay,
+             const std::string& address, const ClientOptions& options, const ClientHello& hello);
 
   void add_user(VolumeId volume, User& user) { users_[volume] = &user; }
   // The user must have cancelled its requests.
@@ -48,7 +49,10 @@ class ServerLink final : private ChannelMonitor::Owner {
 
   // Pings an idle channel, which the server may have lost.
   void probe_server();
-  void handle_tick();
+  // Pings it if SharedDelay needs the round trip of another path.
+  void measure_shared_delay();
+  // Returns whether it has begun to reconnect.
+  bool handle_tick();
 
   DiskId get_disk() const { return hello_.server; }
   bool is_ready() const { return channel_ != nullptr && channel_->is_ready(); }
@@ -79,8 +83,10 @@ class ServerLink final : private ChannelMonitor::Owner {
 
   bool is_send_queue_full() const;
   void schedule_tick_if_needed();
+  bool is_reconnect_due() const;
+  bool can_keep_silent_channel() const;
   void open_channel();
-  void replace_silent_channel();
+  void reconnect();
   void discard_channel(const Error& error);
   void close_channel(const Error& error);
   void handle_ready();
@@ -89,12 +95,15 @@ class ServerLink final : private ChannelMonitor::Owner {
   void open_probe_channel();
   void adopt_probe_channel(const std::string& address);
   void handle_probe_timeout();
+  void handle_probe_close(const Error& error);
   void send_ping() override { send_padded_ping({}); }
   void send_padded_ping(Buffer padding);
   void handle_health_change() override;
+  Duration get_min_timeout() const override { return shared_delay_.get_min_timeout(); }
 
   Runtime& runtime_;
   Timer& tick_timer_;
+  SharedDelay& shared_delay_;
   const std::string& address_;
   const ClientOptions& options_;
   const ClientHello hello_;

@@ -86,7 +86,7 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age, bool 
                                 now < primary_->get_health_change_time() + kReportWindow &&
                                 !is_bug_seeded("slow_handshake_is_a_complaint");
   const bool is_complaint = health > buddy_->get_health() && !is_queue_shared &&
-                            !may_be_handshake &&
+                            !may_be_handshake && !is_timeout_premature(now) &&
                             (health != Health::kDegraded || is_slow ||
                              is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()));
   if (!is_complaint && request_age < kMaxDetectionTime) return;
@@ -109,6 +109,14 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age, bool 
   request.length_bytes = is_complaint ? static_cast<uint64_t>(age / 1ms) : 0;
   request.flags = encode_health(is_complaint ? health : Health::kHealthy);
   buddy_->send_request(request, {}, user_);
+}
+
+// A delay of this client that begins suddenly is measured only after its links have timed out. They
+// then recover in any order.
+bool VolumeRoute::is_timeout_premature(MonotonicTime now) const {
+  const Duration delay = std::max(context_.shared_delay.get_delay(), buddy_->get_round_trip());
+  return primary_->is_unreachable() && delay > kMaxRoundTrip &&
+         now < primary_->get_health_change_time() + HealthEstimator::kTimeoutFactor * delay;
 }
 
 void VolumeRoute::report_unreachable_members(MonotonicTime now) {

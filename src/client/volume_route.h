@@ -30,10 +30,15 @@ class VolumeRoute {
   // primary that `is_refusing` counts as blocked. A `request_age` of kMaxDetectionTime is reported
   // even without a better link.
   void request_handover(bool is_refusing, Duration request_age, bool has_views);
+  // For a waiting request. The buddy's idle path may be faster than all busy ones.
+  void measure_shared_delay() {
+    if (buddy_ != nullptr) buddy_->measure_shared_delay();
+  }
   // Asks the controller for the route, unless it was asked recently.
   void refresh(MonotonicTime now);
 
  private:
+  bool is_timeout_premature(MonotonicTime now) const;
   // For an overdue request. Tells the leader if both links are blocked, since no member can.
   void report_unreachable_members(MonotonicTime now);
   void release_links();

@@ -141,9 +141,13 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   check_deferred_parts(now);
   start_ready_parts();
 
+  // Another pair would shorten neither this client's own delay nor a wait for space.
+  const bool is_client_slow = context_.shared_delay.is_client_slow();
   if (!parts_.empty() && measures_stall(parts_.front())) ++stalled_tick_count_;
-  // A wait for space is no backlog.
-  request_age_ = deferred_parts_.empty() ? request_age_ + kClientTickInterval : Duration::zero();
+  if (is_client_slow) stalled_tick_count_ = 0;
+  request_age_ =
+      deferred_parts_.empty() && !is_client_slow ? request_age_ + kClientTickInterval : 0s;
+  route_->measure_shared_delay();
   handle_health_change();
   // Both members may have been replaced while no leader could push the route.
   const ServerLink* primary = route_->get_primary();

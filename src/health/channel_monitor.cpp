@@ -71,9 +71,10 @@ void ChannelMonitor::record_reply(MonotonicTime send_time, Duration round_trip) 
 
 void ChannelMonitor::record_round_trip(Duration round_trip, MonotonicTime now) {
   previous_round_trip_ = std::exchange(round_trip_, round_trip);
-  if (round_trip > kLimits.max_latency) late_time_ = now;
   estimator_.record_delay(round_trip, now);
-  estimator_.record_latency(round_trip, now);
+  const Duration latency = round_trip > owner_.get_min_timeout() ? round_trip : 0s;
+  if (latency > kLimits.max_latency) late_time_ = now;
+  estimator_.record_latency(latency, now);
 }
 
 Duration ChannelMonitor::get_ping_age() const {
@@ -108,7 +109,7 @@ bool ChannelMonitor::is_silent_for(Duration duration) const {
   return health_ == Health::kUnreachable &&
          runtime_.get_time() >
              std::max(owner_.get_last_receive_time(), change_time_ - kLimits.min_timeout) +
-                 duration;
+                 std::max(duration, owner_.get_min_timeout());
 }
 
 // The peer's pings postpone this side's, so an idle link carries one exchange per interval.
@@ -176,21 +177,35 @@ void ChannelMonitor::handle_timer() {
   const Duration pause = std::max(now - std::exchange(timer_deadline_, MonotonicTime::max()), 0ns);
   const bool was_in_grace_period = std::exchange(is_in_grace_period_, false);
   estimator_.record_delay(pause, now);
+  const Duration min_timeout = owner_.get_min_timeout();
   if (!unanswered_ping_time_) {
-    if (now >= get_next_ping_time()) owner_.send_ping();
+    if (now < get_next_ping_time()) return start_timer(now);
+    const MonotonicTime start_time = wait_start_time_.value_or(last_ping_time_);
+    if (try_postpone(std::max(start_time, last_ping_time_) + min_timeout / 3)) return;
+    owner_.send_ping();
   } else if (now >= get_overdue_time(*unanswered_ping_time_)) {
+    const MonotonicTime ping_time = *unanswered_ping_time_;
+    const MonotonicTime start_time = std::min(ping_time, get_silence_start_time(ping_time));
+    if (try_postpone(std::max(start_time + min_timeout, ping_time + min_timeout * 2 / 3))) return;
     if (was_in_grace_period || is_bug_seeded("own_pause_counts_as_silence")) {
       estimator_.record_timeout();
-      const MonotonicTime ping_time = *unanswered_ping_time_;
-      return set_health(
-          Health::kUnreachable,
-          get_overdue_time(ping_time) - std::min(ping_time, get_silence_start_time(ping_time)));
+      return set_health(Health::kUnreachable,
+                        std::max(get_overdue_time(ping_time) - start_time, min_timeout));
     }
     is_in_grace_period_ = true;
     timer_deadline_ = now + std::min(pause, kLimits.min_timeout);
     return timer_->start(timer_deadline_ - now);
   }
   start_timer(now);
+}
+
+// Returns whether `min_time` is in the future. It is then checked again soon, because it may fall.
+bool ChannelMonitor::try_postpone(MonotonicTime min_time) {
+  const MonotonicTime now = runtime_.get_time();
+  if (min_time <= now) return false;
+  timer_deadline_ = std::min(min_time, now + kLimits.min_timeout * 2 / 3);
+  timer_->start(timer_deadline_ - now);
+  return true;
 }
 
 void ChannelMonitor::set_health(Health health, Duration detection_time) {

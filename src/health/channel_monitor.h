@@ -23,6 +23,9 @@ class ChannelMonitor {
     // Calls record_ping(), also if there is no connection.
     virtual void send_ping() = 0;
     virtual void handle_health_change() = 0;
+    // For how long the owner's own delay explains a wait on any of its paths. It may change at any
+    // time. It postpones pings, timeouts and reconnects, and a shorter round trip is not late.
+    virtual Duration get_min_timeout() const { return 0s; }
 
    protected:
     ~Owner() = default;
@@ -95,6 +98,7 @@ class ChannelMonitor {
   MonotonicTime get_overdue_time(MonotonicTime ping_time) const;
   void start_timer(MonotonicTime now);
   void handle_timer();
+  bool try_postpone(MonotonicTime min_time);
   void set_health(Health health, Duration detection_time = {});
 
   Runtime& runtime_;

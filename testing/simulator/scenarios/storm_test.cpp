@@ -109,8 +109,32 @@ TEST_P(StormTest, SlowClientCausesNoReconfigurationAndNoReconnectLoop) {
   run_load(20s);
   get_network().set_link_observer({});
   EXPECT_LE(connections.size(), 2 * cluster->get_servers().size());
-  check_known_miss(count_configurations(), kVolumeCount, /*max_ratio=*/6,
-                   "the client complains about each primary, although all its paths are slow");
+  EXPECT_EQ(count_configurations(), kVolumeCount);
+}
+
+// One block per volume waits for 5 s. See journal/decisions/slow-client.md.
+TEST_P(StormTest, ClientBehindALongQueueKeepsItsConnectionsAndPairs) {
+  is_above_capacity = true;
+  get_network().add_uplink({&get_client().get_host()}, kVolumeCount * kBlockBytes / 5);
+  run_load(5s);
+  const uint64_t connection_count = get_network().get_connection_count();
+  run_load(25s);
+  EXPECT_EQ(get_network().get_connection_count(), connection_count);
+  EXPECT_EQ(count_configurations(), kVolumeCount);
+}
+
+TEST_P(StormTest, SlowClientLeavesAPrimaryThatOnlyItCannotReach) {
+  is_above_capacity = true;
+  SimulatedHost& client = get_client().get_host();
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    get_network().get_link(client, server.get_host()).conditions = {.minimum_delay = 600ms,
+                                                                    .maximum_delay = 600ms};
+  }
+  run_load(5s);
+  SimulatedServer& primary = cluster->get_pair(volumes.front()).primary;
+  get_network().partition_hosts(client, primary.get_host());
+  run_load(10s);
+  EXPECT_NE(&cluster->get_pair(volumes.front()).primary, &primary);
 }
 
 TEST_P(StormTest, BacklogOnEveryDiskCausesNoReconfiguration) {
