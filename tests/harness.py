@@ -173,10 +173,19 @@ class Cluster:
         return self.run_json("volume", "attach", volume_name, "--name", name, "--gateway", gateway,
                              *options)["export"]
 
+    def inspect_volume(self, volume_name):
+        """Like get_volume, but waits until the primary has answered for the attachments."""
+        def get_inspected_volume():
+            volume = self.get_volume(volume_name)
+            return volume["attachments"] is not None and volume
+        return wait_until(get_inspected_volume, f"the attachments of {volume_name} are known")
+
+    def get_attachments(self, volume_name):
+        return self.inspect_volume(volume_name)["attachments"]
+
     def get_roles(self, volume_name):
-        """Returns the sorted roles of the volume's attachments, or None while they are unknown."""
-        attachments = self.get_volume(volume_name)["attachments"]
-        return None if attachments is None else sorted(entry["role"] for entry in attachments)
+        """Returns the sorted roles of the volume's attachments."""
+        return sorted(entry["role"] for entry in self.get_attachments(volume_name))
 
     def wait_for_roles(self, volume_name, *roles):
         wait_until(lambda: self.get_roles(volume_name) == list(roles), f"the roles are {roles}")

@@ -24,7 +24,7 @@ def delete_volumes(cluster):
         for snapshot in cluster.run_json("snapshot", "list", name):
             cluster.run("snapshot", "delete", f"{name}@{snapshot['name']}")
         # The next test's volume of this name would inherit the remaining clients.
-        for attachment in cluster.get_volume(name)["attachments"]:
+        for attachment in cluster.get_attachments(name):
             cluster.run("volume", "detach", name, attachment["name"])
         cluster.run("volume", "unlock", name, "--force")
         cluster.run("volume", "delete", name, "--force")

@@ -22,7 +22,7 @@ BLOCK = os.urandom(4 * KIB)
 
 
 def get_generation(cluster, volume_name="disk"):
-    (attachment,) = cluster.get_volume(volume_name)["attachments"]
+    (attachment,) = cluster.get_attachments(volume_name)
     return attachment["generation"]
 
 

@@ -47,7 +47,7 @@ SCRIPT = [sys.executable, "-c", "import nbd, sys; h = nbd.NBD(); h.connect_uri(s
 
 
 def list_kinds(cluster):
-    return [entry["kind"] for entry in cluster.get_volume("disk")["attachments"]]
+    return [entry["kind"] for entry in cluster.get_attachments("disk")]
 
 
 @pytest.mark.parametrize("command", [
@@ -60,7 +60,7 @@ def test_listed_tool_runs_repeatedly_and_leaves_nothing(cluster, disk, scratch_d
     for _ in range(4):
         run_tool(*command.replace("URI", cluster.get_uri("disk")).split(), cwd=scratch_directory)
     cluster.wait_for_roles("disk")
-    assert not cluster.get_volume("disk")["is_locked"]
+    assert not cluster.inspect_volume("disk")["is_locked"]
     cluster.run("volume", "delete", "disk")
 
 
@@ -177,7 +177,7 @@ def test_vm_of_a_lost_host_stays_fenced_until_it_exits(cluster, gateway, other_g
     assert try_write(gateway.get_uri("disk"), 0x33)
     old.kill()
     cluster.wait_for_roles("disk")
-    assert not cluster.get_volume("disk")["is_locked"]
+    assert not cluster.inspect_volume("disk")["is_locked"]
 
 
 def test_process_continues_through_another_gateway(cluster, gateway, other_gateway):
@@ -297,7 +297,7 @@ def test_unidentified_clients_that_disconnect_write_one_after_another(cluster, g
         for byte in range(1, 5):
             assert try_write(proxy.get_uri("disk"), byte)
     cluster.wait_for_roles("disk")
-    assert not cluster.get_volume("disk")["is_locked"]
+    assert not cluster.inspect_volume("disk")["is_locked"]
 
 
 @pytest.mark.parametrize("start_relay", [start_proxy, start_single_process_proxy])
@@ -309,7 +309,7 @@ def test_unidentified_guest_survives_one_break_and_then_needs_an_unlock(cluster,
                 assert guest.write(byte) == is_expected
                 assert not try_write(gateway.get_uri("disk"), 0xaa)
                 gateway.restart()
-        assert cluster.get_volume("disk")["is_locked"]
+        assert cluster.inspect_volume("disk")["is_locked"]
         for server in (gateway, proxy):
             assert "buddy volume unlock disk" in get_refusal(server.get_uri("disk"))
         assert cluster.read_byte("disk") == 0x12
@@ -407,7 +407,7 @@ def test_volume_show_names_the_client(cluster, gateway):
     with start_qemu(gateway) as guest, RawClient(gateway.address) as reader:
         assert guest.write(0x11)
         assert reader.open_export("disk")
-        (attachment,) = cluster.get_volume("disk")["attachments"]
+        (attachment,) = cluster.get_attachments("disk")
         assert attachment["gateway"] == gateway.name
         for text in (attachment["client"], cluster.run("volume", "show", "disk").stdout):
             assert "qemu-io" in text and str(guest.process.pid) in text

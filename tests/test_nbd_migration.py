@@ -29,7 +29,7 @@ class BareNameProcedure:
         pass
 
     def abandon_migration(self):
-        for entry in self.cluster.get_volume("disk")["attachments"]:
+        for entry in self.cluster.get_attachments("disk"):
             if entry["role"] == "successor":  # That of a killed destination ends by itself.
                 self.cluster.run("volume", "detach", "disk", entry["name"], "--if-successor",
                                  check=False)
@@ -186,7 +186,7 @@ def test_successor_survives_a_move_of_its_source(cluster, gateway, other_gateway
 def test_vm_migrates_from_the_bare_name_to_a_token(cluster, gateway, other_gateway, start_vm):
     source = start_vm(gateway)
     assert source.write(0x11)
-    (attachment,) = cluster.get_volume("disk")["attachments"]
+    (attachment,) = cluster.get_attachments("disk")
     destination = start_vm(other_gateway, *INCOMING, export_name=other_gateway.attach_volume(
         "--migrate-from", attachment["name"]))
     source.migrate_to(destination)
@@ -198,7 +198,7 @@ def test_vm_migrates_from_the_bare_name_to_a_token(cluster, gateway, other_gatew
 @shared_cluster
 def test_permit_admits_one_incoming_process(cluster, gateway, other_gateway, start_vm):
     def is_handover_allowed():
-        return cluster.get_volume("disk")["is_handover_allowed"]
+        return cluster.inspect_volume("disk")["is_handover_allowed"]
 
     cluster.run_failing("volume", "allow-handover", "disk")
     assert "absent" in cluster.run_failing("volume", "allow-handover", "absent")

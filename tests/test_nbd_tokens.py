@@ -32,7 +32,7 @@ def test_attach_prints_the_same_uri_until_the_detach(cluster):
         assert try_write(uri, byte)
     assert not try_write(cluster.get_uri("disk"), 0xaa)
 
-    volume, text = cluster.get_volume("disk"), cluster.run("volume", "show", "disk").stdout
+    volume, text = cluster.inspect_volume("disk"), cluster.run("volume", "show", "disk").stdout
     assert [(entry["name"], entry["kind"], entry["role"], entry["gateway"])
             for entry in volume["attachments"]] == [("vm", "token", "writer", "gateway-1")]
     assert "vm" in text and token not in text + json.dumps(volume)
@@ -49,7 +49,7 @@ def test_attach_prints_the_same_uri_until_the_detach(cluster):
 @shared_cluster
 def test_bad_commands_name_their_cause_and_change_nothing(cluster, gateway):
     export_name = gateway.attach_volume()
-    attachments = cluster.get_volume("disk")["attachments"]
+    attachments = cluster.get_attachments("disk")
     attach = "attach disk --gateway host-a --name"
     for command, expected in [
             (f"{attach} second", "--replace"), (f"{attach} second --shared", "vm"),
@@ -63,7 +63,7 @@ def test_bad_commands_name_their_cause_and_change_nothing(cluster, gateway):
             ("attach disk --name vm", "--gateway"), ("forget-clients disk", "unlock"),
             ("attach disk --name vm --gateway absent", "absent")]:
         assert expected in cluster.run_failing("volume", *command.split()), command
-    assert cluster.get_volume("disk")["attachments"] == attachments
+    assert cluster.get_attachments("disk") == attachments
     assert try_write(gateway.get_uri(export_name), 0x11)
 
 

@@ -39,7 +39,7 @@ def test_stored_sessions_become_attachments_and_markers(create_cluster):
         create_cluster, REPOSITORY / "tests/fixtures/upgrade/clients.tar.xz")
     for name, kind in zip(CURRENT_NAMES, ["process", "token", "unidentified"]):
         assert [(entry["kind"], entry["role"])
-                for entry in cluster.get_volume(name)["attachments"]] == [(kind, "writer")]
+                for entry in cluster.get_attachments(name)] == [(kind, "writer")]
         # Whether another gateway can prove the process's exit depends on this machine's boot.
         assert name == "direct" or not try_write(cluster.get_uri(name), 0xaa)
 
