@@ -13,7 +13,6 @@ import vhost_user
 from gateways import Gateway, get_gateway_name
 from guest_disks import VhostUserDisk
 from harness import BUDDY, KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_tool
 from qemu_monitor import QemuMonitor
 from test_full_disk import create_mounted_cluster, fill_file_system  # noqa: F401
@@ -24,7 +23,7 @@ shared_cluster = pytest.mark.shared_cluster
 
 
 def get_client(cluster, volume_name="disk"):
-    (attachment,) = cluster.get_volume(volume_name)["attachments"]
+    (attachment,) = cluster.get_attachments(volume_name)
     return attachment["client"]
 
 
@@ -195,7 +194,6 @@ def test_replacement_keeps_every_connection_as_it_is(cluster, gateway, exit_stac
 
 
 @shared_cluster
-@known_bug("the new process closes the connection, and removes the socket to reconnect to")
 def test_guest_that_is_fenced_before_a_replacement_gets_an_error(cluster, gateway):
     with VhostUserDisk(gateway) as guest:
         assert guest.write(0, b"a" * BLOCK)
@@ -203,9 +201,25 @@ def test_guest_that_is_fenced_before_a_replacement_gets_an_error(cluster, gatewa
         gateway.replace()
         wait_until(lambda: not os.path.exists(guest.path), "the socket is removed")
         request = guest.start_write(0, b"b" * BLOCK)
-        with check_known_bug():
-            assert guest.wait_for(request, 3)
+        assert guest.wait_for(request, 3)
         assert guest.finish(request) is None
+        assert guest.front_end.connection_count == 1
+
+
+@shared_cluster
+@pytest.mark.parametrize("command", [("fence", "--gateway", "GATEWAY"), ("detach", "disk", "vm")])
+def test_guest_whose_attachment_has_ended_gets_an_error_after_crashes(cluster, gateway, command):
+    with VhostUserDisk(gateway) as guest:
+        assert guest.write(0, b"a" * BLOCK)
+        cluster.run("volume", *(word.replace("GATEWAY", gateway.name) for word in command))
+        for _ in range(2):
+            gateway.kill()
+            gateway.start()
+            cluster.get_attachments("disk")  # The gateway has had as long to ask the primary.
+            request = guest.start_write(0, b"b" * BLOCK)
+            assert guest.wait_for(request, 10)
+            assert guest.finish(request) is None
+            wait_until(lambda: not os.path.exists(guest.path), "the socket is removed", 10)
 
 
 @shared_cluster

@@ -153,13 +153,16 @@ class ConnectionReceiver::Adoption {
 
   void abandon_group() {
     if (failure_ && !connections_.empty()) {
-      context_.counters.aborted_connection_count += connections_.size();
+      // A vhost-user connection outlasts its export. It opens it again, or fails the requests.
+      context_.counters.aborted_connection_count += std::erase_if(
+          connections_, [](const auto& record) { return record.message.connection().has_nbd(); });
       log_event(LogLevel::kWarning, "export_not_continued", "volume={} reason={:?}",
                 group_.name.path, failure_->message);
       group_.is_broken = true;
     }
     context_.markers.end_use(group_.marker, group_.may_client_return());
     context_.groups.end_awaiting(group_.name.path);
+    receiver_.handlers_.adopt_connections(nullptr, std::move(connections_));
     receiver_.remove_adoption(announced_.id());
   }
 

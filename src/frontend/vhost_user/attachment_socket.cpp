@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "common/checksum.h"
 #include "common/log.h"
 #include "frontend/vhost_user/socket_file.h"
@@ -15,11 +17,13 @@ constexpr size_t kMaxConnectionCount = 4;
 // For an attachment that has ended while the command could not reach this gateway.
 constexpr Duration kCheckInterval = 60s;
 
-// The endpoint's text, a space and the socket's path follow it.
+// The endpoint's text, a space and the socket's path follow it. If the socket has connections, a
+// zero byte and one byte with their number come last.
 struct RecordHeader {
   uint64_t size_bytes = 0;
   uint64_t is_read_only = 0;
 };
+constexpr size_t kRecordTrailerBytes = 2;
 
 std::filesystem::path get_socket_path(const GatewayOptions& options, const Endpoint& endpoint) {
   const uint64_t hash = compute_checksum(std::as_bytes(std::span(endpoint.token)));
@@ -33,8 +37,7 @@ AttachmentSocket::AttachmentSocket(Context context, Endpoint endpoint)
       endpoint_(std::move(endpoint)),
       path_(get_socket_path(context_.gateway.options, endpoint_)),
       disk_{.volume_name = endpoint_.volume_name},
-      check_timer_(
-          context_.gateway.runtime.create_timer([this] { add_check({.trusts_absence = true}); })) {}
+      check_timer_(context_.gateway.runtime.create_timer([this] { handle_check_timer(); })) {}
 
 std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context& context,
                                                                   const std::string& record) {
@@ -47,7 +50,11 @@ std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context&
   if (!endpoint) return nullptr;
   auto socket = std::make_unique<AttachmentSocket>(context, std::move(*endpoint));
   socket->state_ = State::kInherited;
-  socket->path_ = record.substr(separator + 1);
+  const size_t trailer = std::min(record.find('\0', separator), record.size());
+  socket->path_ = record.substr(separator + 1, trailer - separator - 1);
+  if (trailer < record.size())
+    socket->awaited_connection_count_ = static_cast<uint8_t>(record.back());
+  socket->stored_record_ = record;
   socket->disk_.size_bytes = header.size_bytes;
   socket->disk_.is_read_only = header.is_read_only != 0;
   return socket;
@@ -56,7 +63,8 @@ std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context&
 void AttachmentSocket::restore(std::optional<size_t> slot) {
   state_ = State::kStored;
   slot_ = slot ? *slot : context_.file.allocate_slot();
-  if (!slot) context_.file.store_record(slot_, encode_record());
+  if (!slot) stored_record_.clear();
+  update_files();
   // After a failure, each check tries again.
   std::ignore = start_listening();
   add_check({});
@@ -111,6 +119,7 @@ void AttachmentSocket::adopt_connection(const std::shared_ptr<ConnectionGroup>& 
                                         ReplacementRecord record) {
   FrontEndConnection& connection = add_connection(std::move(record.descriptors.at(0)));
   connection.continue_transferred(group, std::move(record));
+  update_files();
 }
 
 void AttachmentSocket::add_check(Check check) {
@@ -151,7 +160,7 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
                 fmt::format("the attachment of volume '{}' has ended", disk_.volume_name)});
   }
   if (state_ == State::kUnconfirmed) {
-    if (encode_record().size() > SlotFile::kMaxRecordBytes) {
+    if (encode_record().size() + kRecordTrailerBytes > SlotFile::kMaxRecordBytes) {
       return end({ErrorCode::kInvalidArgument,
                   fmt::format("the gateway's socket directory {} has too long a path",
                               path_.parent_path().string())});
@@ -160,7 +169,7 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
     slot_ = context_.file.allocate_slot();
     disk_.size_bytes = volume_->get_info().size_bytes;
     disk_.is_read_only = result->attachment().is_read_only();
-    context_.file.store_record(slot_, encode_record());
+    update_files();
   }
   const Result<> listening = start_listening();
   if (!listening || !checks_.front().callback) return finish_check(listening);
@@ -191,15 +200,44 @@ void AttachmentSocket::finish_check(const Result<>& result) {
 
 void AttachmentSocket::end(const Error& reason) {
   if (is_released_ || state_ == State::kEnded) return;
-  if (std::exchange(state_, State::kEnded) == State::kStored) {
+  if (std::exchange(state_, State::kEnded) == State::kStored)
     log_event(LogLevel::kInfo, "vhost_user_socket_removed", "reason={:?}", reason.message);
-    unlink(path_.c_str());
-    context_.file.free_slot(slot_);
-  }
-  listener_.reset();
+  end_reason_ = reason;
+  check_timer_->start(kCheckInterval);
   for (const auto& connection : connections_) connection->refuse_requests(reason);
+  update_files();
   stop_checks(reason);
   context_.on_changed();
+}
+
+void AttachmentSocket::handle_check_timer() {
+  awaited_connection_count_ = 0;
+  update_files();
+  add_check({.trusts_absence = true});
+}
+
+void AttachmentSocket::update_files() {
+  if (connections_.size() >= awaited_connection_count_) awaited_connection_count_ = 0;
+  if (is_released_ || !slot_) return;
+  if (state_ == State::kEnded && awaited_connection_count_ == 0) {
+    if (connections_.empty()) return remove_files();
+    remove_listener();
+  }
+  const std::string record = encode_record();
+  if (std::exchange(stored_record_, record) != record) context_.file.store_record(*slot_, record);
+}
+
+void AttachmentSocket::remove_files() {
+  if (!slot_) return;
+  remove_listener();
+  context_.file.free_slot(*slot_);
+  slot_.reset();
+  context_.on_changed();
+}
+
+void AttachmentSocket::remove_listener() {
+  unlink(path_.c_str());
+  listener_.reset();
 }
 
 void AttachmentSocket::stop_checks(const Error& reason) {
@@ -211,15 +249,19 @@ void AttachmentSocket::stop_checks(const Error& reason) {
 const DiskProperties& AttachmentSocket::refresh_disk() {
   if (volume_ == nullptr || state_ != State::kStored || is_released_) return disk_;
   const uint64_t size_bytes = volume_->get_info().size_bytes;
-  if (std::exchange(disk_.size_bytes, size_bytes) != size_bytes)
-    context_.file.store_record(slot_, encode_record());
+  if (std::exchange(disk_.size_bytes, size_bytes) != size_bytes) update_files();
   return disk_;
 }
 
 std::string AttachmentSocket::encode_record() const {
   const RecordHeader header{disk_.size_bytes, disk_.is_read_only ? 1U : 0U};
-  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) +
-         format_endpoint(endpoint_) + ' ' + path_.string();
+  std::string record = std::string(reinterpret_cast<const char*>(&header), sizeof(header)) +
+                       format_endpoint(endpoint_) + ' ' + path_.string();
+  const size_t count = std::max(connections_.size(), awaited_connection_count_);
+  // An earlier release may have stored a record that leaves no room.
+  if (count > 0 && record.size() + kRecordTrailerBytes <= SlotFile::kMaxRecordBytes)
+    record += {'\0', static_cast<char>(count)};
+  return record;
 }
 
 Result<> AttachmentSocket::start_listening() {
@@ -247,10 +289,11 @@ void AttachmentSocket::accept_connections() {
     FileDescriptor socket(accept4(listener_->get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!socket.is_open()) {
       has_waiting_connections_ = errno != EAGAIN;
-      return;
+      break;
     }
     add_connection(std::move(socket));
   }
+  update_files();
 }
 
 FrontEndConnection& AttachmentSocket::add_connection(FileDescriptor socket) {
@@ -261,6 +304,7 @@ FrontEndConnection& AttachmentSocket::add_connection(FileDescriptor socket) {
           .get_disk = [this]() -> const DiskProperties& { return refresh_disk(); },
           .encode_socket_record = [this] { return encode_record(); },
           .on_finished = [this, entry] { remove_connection(entry); }});
+  if (state_ == State::kEnded) (*entry)->refuse_requests(end_reason_);
   return **entry;
 }
 

@@ -12,13 +12,17 @@ namespace buddy::vhost_user {
 // The socket of one attachment. The protocol has no export names, so the socket's path stands for
 // the token: it is secret, and no other attachment ever has it. The primary decides who may write,
 // so a socket that outlasts its attachment only refuses.
+//
+// A front end without a connection cannot learn that its attachment has ended, and its requests
+// would wait for ever. So the record counts the connections and lasts as long as they do, and the
+// next process listens until that many have returned, even if the attachment has ended.
 class AttachmentSocket {
  public:
   enum class State {
     kUnconfirmed,  // The primary has not yet confirmed the token.
     kInherited,    // From the previous process. The file of records has not been loaded.
     kStored,
-    kEnded,  // The file and the record are removed, and only the connections remain.
+    kEnded,  // Every connection refuses. The file and the record remain only for front ends.
   };
 
   struct Context {
@@ -41,14 +45,17 @@ class AttachmentSocket {
   const std::filesystem::path& get_path() const { return path_; }
   State get_state() const { return state_; }
   size_t get_connection_count() const { return connections_.size(); }
+  bool has_record() const { return slot_.has_value(); }
 
   // Asks the primary. If the attachment exists, the socket listens and is durable before `callback`
   // succeeds. If it has ended, so has the socket.
   void check_attachment(Client::Callback<void> callback);
   // Call it periodically.
   void handle_tick();
-  // Removes the file and the record, and has the connections refuse every request.
+  // Has the connections refuse every request, also those that return later.
   void end(const Error& reason);
+  // For one in kEnded: leaves the file and the record to another socket of the same endpoint.
+  void remove_files();
   // Stops listening, and shuts the connections down. The record remains.
   void shut_down();
 
@@ -77,9 +84,13 @@ class AttachmentSocket {
   void finish_check(const Result<>& result);
   const DiskProperties& refresh_disk();
   std::string encode_record() const;
+  // Brings the record and the file up to date with the state and the connections.
+  void update_files();
+  void handle_check_timer();
   void stop_checks(const Error& reason);
   void watch_listener(FileDescriptor listener);
   Result<> start_listening();
+  void remove_listener();
   void accept_connections();
   FrontEndConnection& add_connection(FileDescriptor socket);
   void remove_connection(ConnectionList::iterator connection);
@@ -89,7 +100,11 @@ class AttachmentSocket {
   std::filesystem::path path_;  // Part of the record, because the gateway's directory may change.
   State state_ = State::kUnconfirmed;
   bool is_released_ = false;  // Another process has, or will have, the file and the record.
-  size_t slot_ = 0;           // In kStored.
+  std::optional<size_t> slot_;
+  std::string stored_record_;
+  // The previous process's connections. 0 once they have returned, or kCheckInterval has passed.
+  size_t awaited_connection_count_ = 0;
+  Error end_reason_;  // In kEnded.
   DiskProperties disk_;
   std::shared_ptr<OpenVolume> volume_;  // For the size, from the first check on.
   std::deque<Check> checks_;            // The first is in progress.

@@ -54,7 +54,7 @@ void SocketTable::hand_over(const std::function<void(ReplacementRecord)>& send,
   is_stopping_ = true;
   for (const auto& socket : sockets_) {
     ReplacementRecord record = socket->hand_over();
-    if (socket->get_state() == State::kStored) send(std::move(record));
+    if (socket->has_record()) send(std::move(record));
   }
   file_->call_when_durable([this, on_released](const Result<>&) {
     file_.reset();
@@ -90,7 +90,8 @@ void SocketTable::adopt_connection(const std::shared_ptr<ConnectionGroup>& group
 
 AttachmentSocket* SocketTable::find_socket(const Endpoint& endpoint) const {
   const auto entry = std::ranges::find_if(sockets_, [&](const auto& socket) {
-    return socket->get_endpoint() == endpoint && socket->get_state() != State::kEnded;
+    return socket->get_endpoint() == endpoint &&
+           (socket->get_state() != State::kEnded || socket->has_record());
   });
   return entry == sockets_.end() ? nullptr : entry->get();
 }
@@ -133,6 +134,9 @@ void SocketTable::load_sockets(const Result<SlotFile::RecordMap>& records) {
 
 void SocketTable::open_socket(const Endpoint& endpoint, Client::Callback<std::string> callback) {
   AttachmentSocket* socket = find_socket(endpoint);
+  // The refusal of a former key may have ended it.
+  if (socket != nullptr && socket->get_state() == State::kEnded)
+    std::exchange(socket, nullptr)->remove_files();
   if (socket == nullptr) {
     socket =
         sockets_.emplace_back(std::make_unique<AttachmentSocket>(make_socket_context(), endpoint))
@@ -163,7 +167,8 @@ void SocketTable::check_sockets(const std::string& volume_name,
 
 void SocketTable::remove_ended_sockets() {
   sockets_.remove_if([](const auto& socket) {
-    return socket->get_state() == State::kEnded && socket->get_connection_count() == 0;
+    return socket->get_state() == State::kEnded && socket->get_connection_count() == 0 &&
+           !socket->has_record();
   });
   on_idle_();
 }

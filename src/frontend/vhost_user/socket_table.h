@@ -30,7 +30,7 @@ class SocketTable {
 
  private:
   AttachmentSocket::Context make_socket_context();
-  // Null if there is none that has not ended.
+  // Ignores those that have ended and have no record.
   AttachmentSocket* find_socket(const Endpoint& endpoint) const;
   void load_sockets(const Result<SlotFile::RecordMap>& records);
   void open_socket(const Endpoint& endpoint, Client::Callback<std::string> callback);

@@ -449,6 +449,26 @@ TEST_F(VhostUserTest, ShutdownCompletesTheRequestsInFlightAndKeepsTheSocketsReco
   EXPECT_THAT(collect_completions(), ElementsAre("1"));
 }
 
+TEST_F(VhostUserTest, SocketOfAnEndedAttachmentAwaitsItsFrontEndForAMinute) {
+  submit_write(0, 'a');
+  ASSERT_THAT(collect_completions(), ElementsAre("0"));
+  cluster.get_volume("disk")->table.clear_attachments();
+  for (int count = 0; count < 2; ++count) {
+    restart_gateway();
+    run_for(40s);
+    connect();
+    submit_write(0, 'b');
+    EXPECT_THAT(collect_completions(), ElementsAre("0:1"));
+    EXPECT_FALSE(std::filesystem::exists(socket_path));
+  }
+  restart_gateway();
+  run_for(61s);
+  EXPECT_FALSE(std::filesystem::exists(socket_path));
+  cluster.stalled_name = "disk";
+  restart_gateway();
+  EXPECT_EQ(get_metric("vhost_user_sockets"), 0);
+}
+
 TEST_F(VhostUserTest, UnknownVolumeRemovesTheSocketOnlyWithoutAGuest) {
   cluster.change_errors[proto::AttachmentChange::kInspect] = {ErrorCode::kNotFound};
   restart_gateway();
