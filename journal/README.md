@@ -130,6 +130,7 @@ describes the present.
 - [A fenced anonymous writer kept reading](bugs/attachments/fenced-anonymous-writer-reads.md)
 - [A fenced gateway did not announce its readers](bugs/attachments/fenced-gateway-did-not-announce.md)
 - [A fenced tag wrote again through a second gateway](bugs/attachments/fenced-tag-at-second-gateway.md)
+- [A fenced vhost-user guest hung after a replacement or a crash of its gateway](bugs/attachments/fenced-vhost-user-guest-hangs.md)
 - [A forced attach did not fence the holder under a handover permit](bugs/attachments/forced-attach-under-permit.md)
 - [A gateway with `force_attach` refused a write because of a dead connection](bugs/attachments/forced-gateway-keeps-dead-writer.md)
 - [`forget-clients` forgot a guest that was not fenced](bugs/attachments/forgotten-live-guest.md)
@@ -503,6 +504,7 @@ describes the present.
 - [The independent check counted QEMU's backoff as a stall](bugs/testing/qemu-backoff-counts-as-stall.md)
 - [The rebuild's share of a network is within one run's noise](bugs/testing/rebuild-share-noise.md)
 - [The independent check sometimes missed a deleted volume's final read](bugs/testing/recorder-runs-after-its-pause.md)
+- [The stand-in for systemd restarted etcd before its last thread had exited](bugs/testing/restart-before-the-last-thread.md)
 - [The stall checker took a backup's members for complete copies](bugs/testing/stall-checker-trusted-a-backup.md)
 - [A status test failed when its one sample fell into an etcd election](bugs/testing/status-test-samples-an-etcd-election.md)
 - [The simulator's workload issued a handover permit too early](bugs/testing/workload-issued-an-early-permit.md)

@@ -65,6 +65,7 @@ class SnapshotHandle final : public OpenSnapshot {
           callback(std::move(result));
         }));
     request.snapshots.selected = info_.sequence;
+    if (info_.is_import) request.flags |= kImportFlag;
     if (is_detached_) {
       request.error = {ErrorCode::kFailedPrecondition, "the snapshot is detached"};
       return completions_.push(std::move(request));

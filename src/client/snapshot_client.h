@@ -17,6 +17,8 @@ struct SnapshotInfo {
   std::map<std::string, Sequence> earlier_snapshots;
   // Of the same snapshots. Random, so they differ between clusters and between uses of a name.
   std::map<std::string, uint64_t> snapshot_ids;
+  // For open_snapshot: its queries carry kImportFlag.
+  bool is_import = false;
 };
 
 // Requests that would change it fail with kInvalidArgument, and all requests fail with kNotFound

@@ -99,6 +99,8 @@ inline constexpr uint32_t kReaderFlag = 2;
 inline constexpr uint32_t kWaitExpiredFlag = 4;
 // On a request with a range: the client polls for the reply, and asks both members to poll too.
 inline constexpr uint32_t kPollingFlag = 8;
+// On a server's query for an import: the reply waits for the re-copy budget, for any time.
+inline constexpr uint32_t kImportFlag = 16;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {

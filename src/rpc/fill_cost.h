@@ -19,6 +19,10 @@ inline constexpr uint64_t kPacketHeaderBytes = 66;
 // A leased byte is a byte of a full segment, so it allows this many bytes on the forward links.
 inline constexpr double kHeaderFactor = 1 + double{kPacketHeaderBytes} / kSegmentBytes;
 
+// The target of the flow in which a disk sends to the imports of other cells. No disk has this
+// identifier.
+inline constexpr DiskId kExportTarget{};
+
 // Bytes on the links from the source to the target, and on those back.
 struct FillCost {
   uint64_t forward_bytes = 0;

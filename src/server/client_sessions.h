@@ -25,6 +25,7 @@ class ClientSessions final : public ClientDirectory {
                         std::optional<VolumeId> waiter) override;
   void send_notice(ClientId client, const ReconnectNotice& notice) override;
   bool confirm_notice(ClientId client, MonotonicTime send_time) override;
+  bool has_session(uint64_t session) const { return sessions_.contains(session); }
   size_t get_session_count() const { return sessions_.size(); }
 
   // Call every kHeartbeatInterval.

@@ -149,6 +149,8 @@ void DiskService::reject_store(StoreDisposal disposal, const std::string& reason
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
   reply.request_id = request.header.request_id;
   statistics_.record_reply(request, reply.status, runtime_.get_time());
+  if (ExportPacer::is_export(request, reply))
+    return export_pacer_.add_reply(request, reply, std::move(payload));
   clients_.send_reply(request.session, reply, std::move(payload));
 }
 
@@ -292,9 +294,9 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   if (message.has_gateway_query()) gateway_reporter_.answer_query(message.gateway_query());
   for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);
   import_pacer_.handle_message(message);
-  if (message.has_rate_lease() && fill_sender_.apply_lease(message.rate_lease())) {
-    control_.send_heartbeat();
-  }
+  if (!message.has_rate_lease()) return;
+  export_pacer_.apply_lease(message.rate_lease());
+  if (fill_sender_.apply_lease(message.rate_lease())) control_.send_heartbeat();
 }
 
 void DiskService::run_periodic_work() {
@@ -313,6 +315,7 @@ void DiskService::run_periodic_work() {
   poll_sweep_.start_paced_sweep();
   control_.send_heartbeat();
   clients_.expire_sessions();
+  export_pacer_.update_demand();
   copy_reporter_.send_reports_if_due();
   gateway_reporter_.send_reports_if_due();
   copy_checker_.send_durable_results();

@@ -15,6 +15,7 @@
 #include "server/copy_checker.h"
 #include "server/copy_reporter.h"
 #include "server/disk_monitor.h"
+#include "server/export_pacer.h"
 #include "server/fill_receiver.h"
 #include "server/fill_sender.h"
 #include "server/gateway_reporter.h"
@@ -130,6 +131,7 @@ class DiskService final : private ReplicaHost {
                                         .io_timeout = kServerHoldTimeout,
                                         .ignores_rate_limits = true});
   ImportPacer import_pacer_{runtime_, options_, store_.get_disk_id()};
+  ExportPacer export_pacer_{*this, clients_};
   ReplicaTable replicas_;
   SpareSpaceMonitor spare_space_{
       store_, replicas_, [this] { links_.set_space_shortage(spare_space_.get_shortage()); }};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "replication/lineage/snapshot_import.h"
-#include "server/fill_pacer.h"
+#include "server/leased_pacer.h"
 #include "server/server_options.h"
 
 namespace buddy {
@@ -10,7 +10,7 @@ namespace buddy {
 class ImportPacer final : public ImportLease {
  public:
   ImportPacer(Runtime& runtime, const ServerOptions& options, DiskId disk)
-      : runtime_(runtime), options_(options), disk_(disk) {}
+      : runtime_(runtime), options_(options), pacer_(disk) {}
 
   void handle_message(const proto::ControllerMessage& message);
   bool may_import(VolumeId volume, Epoch epoch) const {
@@ -24,10 +24,8 @@ class ImportPacer final : public ImportLease {
  private:
   Runtime& runtime_;
   const ServerOptions& options_;
-  const DiskId disk_;
   proto::ImportOrder order_;
-  uint64_t lease_number_ = 0;
-  FillPacer pacer_;
+  LeasedPacer pacer_;
 };
 
 }  // namespace buddy

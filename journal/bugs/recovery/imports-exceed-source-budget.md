@@ -1,6 +1,6 @@
 # Imports exceed the budget of their source's server
 
-**Status: open.** `ImportTest.OfTwoCellsStayWithinTheBudgetOfTheSourceServer` is its expected failure.
+**Status: fixed.** The tests are `ImportTest.OfTwoCells*` and `ImportTest.WaitsForTheLeaseOfItsSourceWithoutAFailover`.
 
 **Found** by reading `LinkUsage::get_import_path`. The importing cell leases the rate on its own servers and racks, and on the zone links. The source's server and rack belong to
 another cell's allocator, which knows nothing of the import. The reads use the client port, so `BudgetChecker` does not count them either.
@@ -14,7 +14,21 @@ Each import still has at most 2 MiB in flight and obeys the template's IOPS and 
 | Divide the importer's rate by the number of cells | The same, and a lone import takes 40 times as long |
 | The importer's leader gets a lease from the source's leader | The allocator reuses a rate after its sender's heartbeat has acknowledged the decrease. That sender would be in another cell |
 | Reserve a part of every server's budget | Slows every heal for a rare case |
-| The source paces the reads under its own leader's lease, as it does background repairs | The right fix. Not built |
+| The source paces the reads under its own leader's lease, as it does background repairs | Built, as `ExportPacer` |
 
-The last option needs a flag on the import's reads, a demand in the server's messages, and a flow without a target disk. The allocator, the logged ceilings and
-the charge for frozen sources all identify a flow by two disks of one cell, and the flow from a disk to itself already means its own import.
+## The fix
+
+An import's queries carry `kImportFlag`. The source queues their replies and reports `has_export_demand`. Its leader leases a flow to `kExportTarget`, the disk
+identifier 0, over the outbound links of the server and its rack. The importer's cell already charges the zone links. The flow has a logged ceiling like any other.
+It has no target's clock, so a silent source is charged for a whole lease.
+
+| choice | reason |
+| --- | --- |
+| Hold replies, not requests | A slow disk would finish the paid reads of all importers at once, and the size of an allocation's answer is unknown before |
+| Hold, not refuse | Refusals and retries cost unbudgeted bytes, in proportion to the number of cells |
+| An import asks for no handover | A reply can wait for longer than the client's stall detection, which would move the template's primary |
+| A separate flow, not the disk's flow to itself | A reservation stays on its links, so an import that began during an export would not be charged to its buddy |
+| A reply above one burst pays its excess twice | The importer sizes reads by its own rate, and the allocator reserves only one burst of the source's |
+
+**What remains,** from reading the code. The replies share a client connection, which has no send deadline. If the source's network stalls, each importer's window,
+at most 100 ms of a budget and 2 MiB, can leave its socket together afterwards. A template that is an unfinished clone reads its parent as foreground traffic.

@@ -5,6 +5,7 @@
 #include "control/lineage/lineage_queries.h"
 #include "control/lineage/lineage_service.h"
 #include "control/state/view_codec.h"
+#include "rpc/fill_cost.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
 #include "rpc/timing.h"
@@ -59,6 +60,7 @@ void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessa
     const Disk* target = context_.state.disks.find(DiskId{id});
     if (target != nullptr && target != &sender) planner_->on_repair_demand(sender.id, target->id);
   }
+  if (message.has_export_demand()) planner_->on_export_demand(sender.id);
   if (!message.copy_reports().empty()) handle_copy_reports(sender, message);
 }
 
@@ -348,6 +350,7 @@ Epoch CopyOperations::send_rate_lease(DiskId source_id, proto::RateLease lease) 
   lease.set_number(to_integer(number));
   lease.set_heartbeat_time(get_disk_status(source_id).heartbeat_sent_time);
   for (proto::FlowRate& flow : *lease.mutable_flows()) {
+    if (DiskId{flow.target()} == kExportTarget) continue;
     flow.set_target_heartbeat_time(get_disk_status(DiskId{flow.target()}).heartbeat_sent_time);
     sessions_.add_address(source, DiskId{flow.target()});
   }

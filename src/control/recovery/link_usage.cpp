@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "rpc/fill_cost.h"
+
 namespace buddy {
 namespace {
 
@@ -15,6 +17,8 @@ LinkPath LinkUsage::get_path(FlowId flow) {
   // The flow of an import, as an earlier leader has recorded it.
   if (flow.source == flow.target) return get_import_path(flow.source, flow.source);
   const NetworkLocation source = get_location(flow.source);
+  // The importers' cells charge the zone links.
+  if (flow.target == kExportTarget) return {source.server_link, source.rack_link};
   return BudgetLinks::get_path(source, get_location(flow.target));
 }
 

@@ -6,6 +6,7 @@
 
 #include "control/recovery/recovery_planner.h"
 #include "control/recovery/recovery_reporter.h"
+#include "rpc/fill_cost.h"
 
 namespace buddy {
 namespace {
@@ -105,6 +106,15 @@ class Planner final : public RecoveryPlanner {
     request_tick();
   }
 
+  void on_export_demand(DiskId source) override {
+    const FlowId id{source, kExportTarget};
+    if (export_expiries_.insert_or_assign(id, get_time() + kRateLeaseDuration).second) {
+      allocator_.set_demand(id,
+                            {usage_.get_path(id), to_integer(FillPriority::kClone), kImportWeight});
+      request_tick();
+    }
+  }
+
   void set_import_demand(DiskId primary, DiskId buddy) override {
     allocator_.set_demand({primary, primary}, {usage_.get_import_path(primary, buddy),
                                                to_integer(FillPriority::kClone), kImportWeight});
@@ -155,6 +165,7 @@ class Planner final : public RecoveryPlanner {
   }
 
   DiskClock get_disk_clock(DiskId id) const {
+    if (id == kExportTarget) return {};
     const Disk& disk = *state_.disks.find(id);
     if (!context_.has_session(disk)) return {.is_disk_lost = disk.is_lost};
     return {MonotonicTime(Duration(context_.get_disk_status(id).heartbeat_sent_time))};
@@ -203,6 +214,7 @@ class Planner final : public RecoveryPlanner {
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
+    expire_export_demands(now);
     if (schedule_.is_update_due(now)) schedule_.update(now, executor_.estimate_rejoin_time());
     update_zone_share();
     allocator_.update_leases(now);
@@ -213,6 +225,13 @@ class Planner final : public RecoveryPlanner {
                queue_.get_waiting_count() > 0 || rebalancer_.has_queued_swaps() ||
                executor_.get_waiting_count(WaitReason::kNoSpace) > 0;
     timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
+  }
+
+  void expire_export_demands(MonotonicTime now) {
+    std::erase_if(export_expiries_, [&](const auto& entry) {
+      if (now >= entry.second) allocator_.clear_demand(entry.first);
+      return now >= entry.second;
+    });
   }
 
   // Work that is under way must not wait behind the volumes of a mass outage.
@@ -272,6 +291,7 @@ class Planner final : public RecoveryPlanner {
   Rebalancer rebalancer_;
   PlanExecutor executor_;
   RecoveryReporter reporter_;
+  std::map<FlowId, MonotonicTime> export_expiries_;
   VolumeId last_swept_volume_{};
   MonotonicTime next_sweep_time_;
   MonotonicTime next_stall_check_time_;

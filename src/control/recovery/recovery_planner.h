@@ -153,6 +153,8 @@ class RecoveryPlanner {
   virtual void on_fill_progress(VolumeId volume, Epoch number, uint64_t sent_bytes) = 0;
   // See ServerMessage.repair_targets. Both disks are in the state.
   virtual void on_repair_demand(DiskId source, DiskId target) = 0;
+  // See ServerMessage.has_export_demand.
+  virtual void on_export_demand(DiskId source) = 0;
   // For the primary of an import, as its flow to itself.
   virtual void set_import_demand(DiskId primary, DiskId buddy) = 0;
   virtual void clear_import_demand(DiskId primary) = 0;

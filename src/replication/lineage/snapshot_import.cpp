@@ -24,8 +24,10 @@ SnapshotImport::SnapshotImport(ReplicaHost& host, PrimaryLog& log, VolumeReader&
     : host_(host),
       log_(log),
       reader_(reader),
-      source_{VolumeId{source.volume()}, source.sequence(),
-              divide_rounding_up(source.size_bytes(), kBlockBytes) * kBlockBytes},
+      source_{.volume = VolumeId{source.volume()},
+              .sequence = source.sequence(),
+              .size_bytes = divide_rounding_up(source.size_bytes(), kBlockBytes) * kBlockBytes,
+              .is_import = true},
       block_count_(source_.size_bytes / kBlockBytes),
       on_progress_(std::move(on_progress)),
       timer_(host.get_runtime().create_timer([this] { on_progress_(); })) {

@@ -2,7 +2,6 @@
 
 #include "client/snapshot_client.h"
 #include "rpc/lineage.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/cell_fixture.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/schedule.h"
@@ -140,6 +139,24 @@ class ImportTest : public CellTest {
     ASSERT_TRUE(is_pending(imports.find_import()->get_lineage().snapshots(0)));
   }
 
+  // The result counts the data that the source's cell sends to clients.
+  std::shared_ptr<uint64_t> count_sent_bytes() {
+    auto sent_bytes = std::make_shared<uint64_t>(0);
+    source.get_frame_monitor().add_observer([sent_bytes](const ObservedFrame& frame) {
+      if (frame.type == ClientReply::kType) *sent_bytes += frame.payload.size();
+    });
+    return sent_bytes;
+  }
+
+  // Returns count_sent_bytes(), when the first data has been sent.
+  std::shared_ptr<uint64_t> begin_two_imports() {
+    auto sent_bytes = count_sent_bytes();
+    for (SimulatedCluster* cell : {&cells.get_root(), &target})
+      EXPECT_TRUE(cell->execute_request(imports.get_import_request()));
+    EXPECT_TRUE(cells.run_until([&] { return *sent_bytes > 0; }));
+    return sent_bytes;
+  }
+
   SimulatedCluster& source = cells.get_cell(1);
   SimulatedCluster& target = cells.get_cell(2);
   TemplateCells imports{cells};
@@ -188,17 +205,45 @@ TEST_F(ImportTest, StaysWithinEachBudget) {
 
 TEST_F(ImportTest, OfTwoCellsStayWithinTheBudgetOfTheSourceServer) {
   set_budget(kSlowBudget);
-  const auto sent_bytes = std::make_shared<uint64_t>(0);
-  source.get_frame_monitor().add_observer([sent_bytes](const ObservedFrame& frame) {
-    if (frame.type == ClientReply::kType) *sent_bytes += frame.payload.size();
-  });
-  for (SimulatedCluster* cell : {&cells.get_root(), &target})
-    ASSERT_TRUE(cell->execute_request(imports.get_import_request()));
-  ASSERT_TRUE(cells.run_until([&] { return *sent_bytes > 0; }));
+  const auto sent_bytes = begin_two_imports();
   cells.run_for(10s);
-  EXPECT_GT(*sent_bytes, 5 * kSlowBudget);
-  check_known_miss(*sent_bytes, 10 * kSlowBudget, 2,
-                   "each importing cell leases its rate without the source's cell");
+  EXPECT_GT(*sent_bytes, 8 * kSlowBudget);
+  EXPECT_LE(*sent_bytes, 10 * kSlowBudget);
+  imports.expect_clone_of_import();
+}
+
+TEST_F(ImportTest, OfTwoCellsStayWithinTheBudgetOfTheSourceRackUnderANewLeader) {
+  proto::AdminRequest request;
+  request.mutable_update_settings()->set_rack_bytes_per_second(kSlowBudget / 2);
+  ASSERT_TRUE(cells.get_root().execute_request(request));
+  cells.run_for(5s);
+  const auto sent_bytes = begin_two_imports();
+  replace_leader(1);
+  cells.run_for(5s);
+  *sent_bytes = 0;
+  cells.run_for(10s);
+  EXPECT_GT(*sent_bytes, 5 * kSlowBudget / 2);
+  EXPECT_LE(*sent_bytes, 10 * kSlowBudget / 2);
+  imports.expect_clone_of_import();
+}
+
+TEST_F(ImportTest, WaitsForTheLeaseOfItsSourceWithoutAFailover) {
+  begin_slow_import();
+  const VolumeId volume = source.get_state().volume_ids.at(kTemplateName);
+  const Epoch epoch = source.get_volume(volume).epoch;
+  const auto sent_bytes = count_sent_bytes();
+  source.get_frame_monitor().add_observer([](const ObservedFrame& frame) {
+    const auto request = frame.decode_header<ClientRequest>();
+    EXPECT_FALSE(request && request->operation == Operation::kHandover);
+  });
+  for (SimulatedController& controller : source.get_controllers()) controller.get_host().pause();
+  cells.run_for(3s);
+  *sent_bytes = 0;
+  cells.run_for(40s);
+  EXPECT_EQ(*sent_bytes, 0U);
+  for (SimulatedController& controller : source.get_controllers()) controller.get_host().resume();
+  imports.expect_clone_of_import();
+  EXPECT_EQ(source.get_volume(volume).epoch, epoch);
 }
 
 TEST_F(ImportTest, ContinuesThroughFailoversOnBothSides) {
