@@ -6,7 +6,6 @@ import time
 import nbd
 
 from harness import KIB
-from known_bugs import check_known_bug, known_bug
 
 IDLE_SNAPSHOT_COUNT = 8
 GUEST_READ_COUNT, GUEST_READ_BYTES = 128, 4 * KIB
@@ -18,8 +17,6 @@ def submit_reads(handle, read_count, read_bytes):
         handle.aio_pread(nbd.Buffer(read_bytes), index * read_bytes)
 
 
-@known_bug("every open snapshot counts for the equal share, even without requests",
-           is_intermittent=True)
 def test_idle_snapshot_connections_take_no_share_of_the_limit(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk", "64M", "--bandwidth", "512K")
@@ -39,5 +36,4 @@ def test_idle_snapshot_connections_take_no_share_of_the_limit(create_cluster):
             backup.poll(0)
         backup_bytes = (BACKUP_READ_COUNT - backup.aio_in_flight()) * BACKUP_READ_BYTES
         cluster.run("volume", "limit", "disk", "--bandwidth", 0)
-    with check_known_bug():
-        assert backup_bytes <= 3 * GUEST_READ_COUNT * GUEST_READ_BYTES
+    assert backup_bytes <= 3 * GUEST_READ_COUNT * GUEST_READ_BYTES

@@ -1,6 +1,13 @@
 #include "client/volume_throttle.h"
 
 namespace buddy {
+namespace {
+
+// After its wait, a session keeps its share for this long. The others thereby make up for a request
+// that arrived during a wait which they had computed without it.
+constexpr Duration kShareTimeout = 10s;
+
+}  // namespace
 
 std::shared_ptr<SharedRateLimits::Limiters> SharedRateLimits::get_limiters(VolumeId volume,
                                                                            MonotonicTime now) {
@@ -48,12 +55,18 @@ void VolumeThrottle::consume(MonotonicTime now, uint64_t operation_count, uint64
   const std::lock_guard lock(limiters_->mutex);
   limiters_->operations.consume(now, operation_count);
   limiters_->bytes.consume(now, size_bytes);
-  const int64_t session_count = limiters_.use_count() - (shared_ != nullptr ? 1 : 0);
+  auto& busy_times = limiters_->busy_times;
+  MonotonicTime& busy_time = busy_times[this] = MonotonicTime::max();
+  std::erase_if(busy_times, [now](const auto& entry) { return entry.second < now; });
+  // Some of the busy sessions may have been closed.
+  const int64_t session_count =
+      std::min(std::ssize(busy_times), limiters_.use_count() - (shared_ != nullptr ? 1 : 0));
   const Duration duration = std::max(limiters_->operations.get_duration(operation_count),
                                      limiters_->bytes.get_duration(size_bytes));
   send_time_ =
       std::min(now + limiters_->get_delay(now),
                std::max(send_time_, now - RateLimiter::kBurstDuration) + session_count * duration);
+  busy_time = send_time_ + kShareTimeout;
 }
 
 }  // namespace buddy

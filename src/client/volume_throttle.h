@@ -22,6 +22,8 @@ class SharedRateLimits {
     std::mutex mutex;
     RateLimiter operations;
     RateLimiter bytes;
+    // Until when each session counts as busy.
+    std::map<const void*, MonotonicTime> busy_times;
   };
 
   // A volume's debt outlives its sessions.
@@ -33,8 +35,8 @@ class SharedRateLimits {
 };
 
 // Enforces a volume's limits for one session. After each request, the session waits for the shared
-// debt as of that request, but no longer than an equal share of the limits requires. Thus no
-// session can starve another, and an unused share goes to the others.
+// debt as of that request, but no longer than an equal share among the busy sessions requires.
+// Thus no session can starve another, and an unused share goes to the others.
 class VolumeThrottle {
  public:
   // `shared` is optional, and outlives this object.

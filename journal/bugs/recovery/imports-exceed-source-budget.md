@@ -30,5 +30,8 @@ It has no target's clock, so a silent source is charged for a whole lease.
 | A separate flow, not the disk's flow to itself | A reservation stays on its links, so an import that began during an export would not be charged to its buddy |
 | A reply above one burst pays its excess twice | The importer sizes reads by its own rate, and the allocator reserves only one burst of the source's |
 
+**With real processes** on one machine, three cells imported 40 MiB each at once, at a server budget of 8 MiB/s. Old and new ran alternately, three times each.
+The last `volume clone` returned after 6.7 to 6.8 s before, which is 2.2 budgets, and after 17.0 to 17.6 s now, which is 0.85 to 0.88 including the start.
+
 **What remains,** from reading the code. The replies share a client connection, which has no send deadline. If the source's network stalls, each importer's window,
 at most 100 ms of a budget and 2 MiB, can leave its socket together afterwards. A template that is an unfinished clone reads its parent as foreground traffic.

@@ -9,3 +9,7 @@ They thus alternated per request: one 4 KiB write per 256 KiB read.
 debt stays bounded.
 
 **Test.** `VolumeThrottleTest.SessionsShareTheLimitEquallyWhateverTheirRequestSizes`.
+
+**Later.** Every open session counted for the shares, so eight idle snapshot connections left the guest a tenth of the limit beside a backup. A session
+now counts only until 10 s after its last wait. `VolumeThrottleTest.SporadicSessionsDoNotRaiseTheTotalAboveTheLimit` checks that sessions which come
+and go add nothing to the total.
