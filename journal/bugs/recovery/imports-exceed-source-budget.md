@@ -1,6 +1,6 @@
 # Imports exceed the budget of their source's server
 
-**Status: fixed.** The tests are `ImportTest.OfTwoCells*` and `ImportTest.WaitsForTheLeaseOfItsSourceWithoutAFailover`.
+**Status: fixed,** except for a burst after a network stall. The tests are `ImportTest.OfTwoCells*` and `ImportTest.WaitsForTheLeaseOfItsSourceWithoutAFailover`.
 
 **Found** by reading `LinkUsage::get_import_path`. The importing cell leases the rate on its own servers and racks, and on the zone links. The source's server and rack belong to
 another cell's allocator, which knows nothing of the import. The reads use the client port, so `BudgetChecker` does not count them either.
@@ -33,5 +33,16 @@ It has no target's clock, so a silent source is charged for a whole lease.
 **With real processes** on one machine, three cells imported 40 MiB each at once, at a server budget of 8 MiB/s. Old and new ran alternately, three times each.
 The last `volume clone` returned after 6.7 to 6.8 s before, which is 2.2 budgets, and after 17.0 to 17.6 s now, which is 0.85 to 0.88 including the start.
 
-**What remains,** from reading the code. The replies share a client connection, which has no send deadline. If the source's network stalls, each importer's window,
-at most 100 ms of a budget and 2 MiB, can leave its socket together afterwards. A template that is an unfinished clone reads its parent as foreground traffic.
+## What remains
+
+The replies share a client connection, which has no send deadline and no acknowledgements. If the source's network stalls, each importer's window, at most 100 ms
+of a budget and 2 MiB, leaves its socket together afterwards. `ManyImportsTest.SourceSendsOneWindowIntoAStalledNetwork` is the expected failure: seven cells
+leave 172,032 bytes there, where a fill would leave at most 44,953. These were considered from the code, and not built:
+
+| option | against |
+| --- | --- |
+| Charge the connection's measured bytes, as a fill does | They include the importers' pings, which could use up a small lease |
+| Size the importer's window by the rate that it receives | A round trip above 100 ms would shrink the window to one block |
+| Acknowledge each reply | It would work, but needs a new frame, and a timeout so that a paused importer does not stop the others |
+
+A template that is an unfinished clone reads its own parent as foreground traffic.

@@ -1,7 +1,9 @@
 // Clones of another cell's snapshot. The template is in cell 1, and the clones are in cell 2.
 
 #include "client/snapshot_client.h"
+#include "rpc/fill_cost.h"
 #include "rpc/lineage.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/cell_fixture.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/schedule.h"
@@ -122,6 +124,15 @@ class TemplateCells {
   proto::AdminRequest import_request_;
 };
 
+// The result counts the data that `cell` sends to clients.
+std::shared_ptr<uint64_t> count_sent_bytes(SimulatedCluster& cell) {
+  auto sent_bytes = std::make_shared<uint64_t>(0);
+  cell.get_frame_monitor().add_observer([sent_bytes](const ObservedFrame& frame) {
+    if (frame.type == ClientReply::kType) *sent_bytes += frame.payload.size();
+  });
+  return sent_bytes;
+}
+
 class ImportTest : public CellTest {
  protected:
   void SetUp() override { imports.create_template(); }
@@ -139,18 +150,9 @@ class ImportTest : public CellTest {
     ASSERT_TRUE(is_pending(imports.find_import()->get_lineage().snapshots(0)));
   }
 
-  // The result counts the data that the source's cell sends to clients.
-  std::shared_ptr<uint64_t> count_sent_bytes() {
-    auto sent_bytes = std::make_shared<uint64_t>(0);
-    source.get_frame_monitor().add_observer([sent_bytes](const ObservedFrame& frame) {
-      if (frame.type == ClientReply::kType) *sent_bytes += frame.payload.size();
-    });
-    return sent_bytes;
-  }
-
-  // Returns count_sent_bytes(), when the first data has been sent.
+  // Returns count_sent_bytes(source), when the first data has been sent.
   std::shared_ptr<uint64_t> begin_two_imports() {
-    auto sent_bytes = count_sent_bytes();
+    auto sent_bytes = count_sent_bytes(source);
     for (SimulatedCluster* cell : {&cells.get_root(), &target})
       EXPECT_TRUE(cell->execute_request(imports.get_import_request()));
     EXPECT_TRUE(cells.run_until([&] { return *sent_bytes > 0; }));
@@ -231,7 +233,7 @@ TEST_F(ImportTest, WaitsForTheLeaseOfItsSourceWithoutAFailover) {
   begin_slow_import();
   const VolumeId volume = source.get_state().volume_ids.at(kTemplateName);
   const Epoch epoch = source.get_volume(volume).epoch;
-  const auto sent_bytes = count_sent_bytes();
+  const auto sent_bytes = count_sent_bytes(source);
   source.get_frame_monitor().add_observer([](const ObservedFrame& frame) {
     const auto request = frame.decode_header<ClientRequest>();
     EXPECT_FALSE(request && request->operation == Operation::kHandover);
@@ -326,6 +328,33 @@ TEST_F(ImportTest, SurvivesRestoresOfBothCells) {
   confirm_restore(2);
   EXPECT_EQ(imports.request_import(), parent);
   imports.expect_clone_of_import();
+}
+
+// The bytes that wait in the source's sockets leave together when its network returns.
+TEST(ManyImportsTest, SourceSendsOneWindowIntoAStalledNetwork) {
+  ClusterOptions options{.server_count = 3};
+  options.settings.set_server_bytes_per_second(kSlowBudget);
+  SimulatedCells cells(options, 8);
+  TemplateCells imports(cells);
+  imports.create_template();
+  SimulatedCluster& source = cells.get_cell(1);
+  const SimulatedHost& primary =
+      source.get_pair(source.get_state().volume_ids.at(kTemplateName)).primary.get_host();
+  for (SimulatedCluster& cell : cells.get_cells())
+    ASSERT_TRUE(&cell == &source || cell.execute_request(imports.get_import_request()));
+  cells.run_for(10s);
+  const auto sent_bytes = count_sent_bytes(source);
+  for (SimulatedCluster& cell : cells.get_cells()) {
+    if (&cell == &source) continue;
+    cell.record_fault("partition", "source");
+    for (SimulatedServer& server : cell.get_servers())
+      source.get_network().block_link(primary, server.get_host());
+  }
+  cells.run_for(1s);
+  ASSERT_EQ(get_error_message(cells.get_verdict()), "");
+  ASSERT_GT(*sent_bytes, 0U);
+  check_known_miss(*sent_bytes, compute_max_unanswered_bytes(kSlowBudget), 7,
+                   "each importer has a window of its own, and no reply is acknowledged");
 }
 
 // BUDDY_IMPORT_SEED_COUNT selects more seeds.
