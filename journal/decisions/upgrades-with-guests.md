@@ -55,6 +55,7 @@ is QEMU's back-off of 1, 2, 4, 8 and 16 s. The longest request of the later step
 A fifth run passed on `b5ee82fe`. One on `22416cad`, on five cores at a load average of 170, passed every step up to the last rolling restart,
 with 41 s for the longest request across the stop. It then timed out, so its file system was not checked. A restarted etcd member had exited with
 "another etcd member uses it". The [stand-in for systemd](../bugs/testing/restart-before-the-last-thread.md) was at fault.
+With that fixed, a run on `a3344ef7` passed every step and the file system check, with 40 s for the longest request across the stop.
 
 | the manual said | what happened |
 | --- | --- |
