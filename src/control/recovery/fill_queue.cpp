@@ -178,6 +178,11 @@ void FillQueue::record_progress(VolumeId volume, uint64_t added_bytes, Monotonic
   add_remaining_bytes(entry, -static_cast<int64_t>(std::min(added_bytes, entry.remaining_bytes)));
 }
 
+void FillQueue::set_remaining_bytes(VolumeId volume, uint64_t remaining_bytes) {
+  Entry& entry = entries_.at(volume);
+  add_remaining_bytes(entry, static_cast<int64_t>(remaining_bytes - entry.remaining_bytes));
+}
+
 void FillQueue::add_remaining_bytes(Entry& entry, int64_t bytes) {
   entry.remaining_bytes += bytes;
   remaining_bytes_ += bytes;

@@ -64,6 +64,7 @@ class FillQueue {
   // Whether the admitted request's fill has been ordered, so that its flow needs a rate.
   void set_running(VolumeId volume, bool is_running, MonotonicTime now);
   void record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now);
+  void set_remaining_bytes(VolumeId volume, uint64_t remaining_bytes);
   // Passes the changed flows to the allocator, and a slice of those that share an endpoint with
   // one.
   void publish_demands();

@@ -41,6 +41,16 @@ double compute_floor_rate(uint64_t sent_bytes, uint64_t remaining_bytes, Duratio
   return std::clamp(lag_bytes / to_seconds(kCatchUpTime), 0.0, kMaxCatchUpFactor * even_rate);
 }
 
+// The rate that ends with that schedule, or 0 if the floor has failed to keep the flow on it.
+double compute_assured_rate(uint64_t sent_bytes, uint64_t remaining_bytes, Duration elapsed,
+                            Duration duration) {
+  const double remaining_seconds = to_seconds(duration + kCatchUpTime - elapsed);
+  if (remaining_seconds <= 0) return 0;
+  const double rate = static_cast<double>(remaining_bytes) / remaining_seconds;
+  return rate * to_seconds(duration) <= static_cast<double>(sent_bytes + remaining_bytes) ? rate
+                                                                                          : 0;
+}
+
 }  // namespace
 
 std::optional<double> HealSchedule::Flow::estimate_seconds() const {
@@ -123,6 +133,7 @@ void HealSchedule::update_flow(const FlowBacklog& backlog, Flow& flow, Monotonic
   flow.remaining_bytes = 0;
   flow.floor_rate = 0;
   flow.is_rebuild = false;
+  double assured_rate = 0;
   for (uint8_t index = 0; index < kFillPriorityCount; ++index) {
     const FillPriority priority{index};
     const auto [request_count, remaining_bytes] = backlog.requests[index];
@@ -137,10 +148,14 @@ void HealSchedule::update_flow(const FlowBacklog& backlog, Flow& flow, Monotonic
     if (is_replay)
       start_time = get_replay_start_time(start_time, disks_.get_deadline(backlog.id.target));
     flow.remaining_bytes += remaining_bytes;
-    flow.floor_rate += compute_floor_rate(period.sent_bytes, remaining_bytes, now - start_time,
-                                          is_replay ? kReplayDuration : kCopyDuration);
+    const Duration elapsed = now - start_time;
+    const Duration duration = is_replay ? kReplayDuration : kCopyDuration;
+    flow.floor_rate += compute_floor_rate(period.sent_bytes, remaining_bytes, elapsed, duration);
+    assured_rate += compute_assured_rate(period.sent_bytes, remaining_bytes, elapsed, duration);
     flow.is_rebuild |= priority <= FillPriority::kFullCopy && !is_replay;
   }
+  // A flow that is slower than this gets its floor before it misses its deadline.
+  if (flow.rate) flow.rate = std::max(*flow.rate, assured_rate);
 }
 
 void HealSchedule::update_shares(bool has_rebuilds) {

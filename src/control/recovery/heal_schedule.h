@@ -30,7 +30,7 @@ class HealSchedule {
   void update(MonotonicTime now, Duration rejoin_time);
   void add_floors(DiskId source, proto::RateLease& lease) const;
 
-  // For all of its requests, at its measured rate. Empty until it has run for long enough.
+  // For all of its requests, at its expected rate. Empty until it has run for long enough.
   std::optional<double> estimate_seconds(FlowId flow) const;
   // The longest such time of any flow or link, or 0.
   double estimate_total_seconds() const { return total_seconds_; }
@@ -50,9 +50,10 @@ class HealSchedule {
     bool is_rebuild = false;
     // It has reported progress since it last began to run.
     bool has_progress = false;
-    // Decaying sums over the updates after that report, and their quotient.
+    // Decaying sums over the updates after that report.
     double sent_bytes = 0;
     double report_count = 0;
+    // Their quotient, or the mean rate that the floor will assure if that is higher.
     std::optional<double> rate;
 
     std::optional<double> estimate_seconds() const;

@@ -329,10 +329,17 @@ RunningFill* PlanExecutor::find_fill(VolumeId volume, Epoch number) {
 }
 
 void PlanExecutor::record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now) {
-  tasks_.at(volume).failure_count = 0;
-  tasks_.at(volume).failed_targets.clear();
+  VolumeTask& task = tasks_.at(volume);
+  task.failure_count = 0;
+  task.failed_targets.clear();
   failing_volumes_.erase(volume);
   queue_.record_progress(volume, added_bytes, now);
+  if (!task.fill || task.fill->priority != FillPriority::kReplay || task.fill->is_full_copy) return;
+  // After a short outage, the replay starts before the temporary buddy has reported its final size.
+  RunningFill& fill = *task.fill;
+  fill.estimated_bytes = inputs_.sizes.estimate_missing_bytes(
+      *context_.get_state().volumes.find(volume), fill.flow.target);
+  queue_.set_remaining_bytes(volume, subtract_saturating(fill.estimated_bytes, fill.sent_bytes));
 }
 
 void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime now) {

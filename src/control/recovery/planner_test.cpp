@@ -53,6 +53,15 @@ class PlannerTest : public ::testing::Test, protected ScriptedRecoveryContext {
     run_for();
   }
 
+  // Starts the replay of (900, 1500] from C to B.
+  void start_replay() {
+    replace_buddy();
+    set_reachable(kB, true);
+    run_for(6s);
+    commit_directive(kA, kB, 1500);
+    expect_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
+  }
+
   // Makes B the fullest disk, and expects the pre-copy that moves the volume from B to C.
   void start_move() {
     for (const DiskId disk : all_disks) {
@@ -743,11 +752,7 @@ TEST_F(PlannerTest, ReplayHasAFloorOnlyBehindItsScheduleAndAtMostTwiceItsRate) {
 }
 
 TEST_F(PlannerTest, ReplayComesFromThePrimaryIfTheFormerBuddyFails) {
-  replace_buddy();
-  set_reachable(kB, true);
-  run_for(6s);
-  commit_directive(kA, kB, 1500);
-  expect_fill(kC, kB, {900, 1500}, FillPriority::kReplay);
+  start_replay();
   end_fill(volume_, FillOutcome::kFailed);
   run_for(1s);
   finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
@@ -782,6 +787,33 @@ TEST_F(PlannerTest, TimeToHealIgnoresTheStartOfAFlow) {
     max_seconds = std::max(max_seconds, status.recopy().seconds_to_heal());
   }
   EXPECT_NEAR(max_seconds, 10'230, 100);
+}
+
+TEST_F(PlannerTest, RunningReplayFollowsALateReportOfItsSize) {
+  start_replay();
+  report_copy(volume_, kC, 100 * kMiB);
+  planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, 10 * kMiB);
+  proto::ClusterStatus status;
+  planner->describe_recovery(status);
+  EXPECT_EQ(status.recopy().remaining_bytes(), 90 * kMiB);
+}
+
+TEST_F(PlannerTest, TimeToHealIsAtMostTheDeadlineWhileTheFlowKeepsItsSchedule) {
+  start_replay();
+  report_copy(volume_, kC, 100 * kMiB);
+  uint64_t sent_bytes = 50 * kMiB;
+  const auto estimate_after = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, sent_bytes += 16 * kKiB);
+      run_for(1s);
+    }
+    proto::ClusterStatus status;
+    planner->describe_recovery(status);
+    return status.recopy().seconds_to_heal();
+  };
+  EXPECT_NEAR(estimate_after(100), 470, 5);
+  // The flow has not followed its floor, so only the measured rate counts.
+  EXPECT_NEAR(estimate_after(300), 2800, 30);
 }
 
 TEST_F(PlannerTest, BusiestVolumesRejoinFirstAndOneAtATime) {
