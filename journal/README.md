@@ -79,6 +79,7 @@ describes the present.
 - [Budgets, feedback and partners](decisions/recovery-budgets.md)
 - [Waiting, replay or a full copy](decisions/recovery-policies.md)
 - [A reference run that can be trusted](decisions/reference-run.md)
+- [A ceiling and a floor that follow the guests' load](decisions/replay-ceiling.md)
 - [One-block frames fragment a replay's target](decisions/replay-frame-size.md)
 - [Roles, leases and proposals on the server](decisions/replication-roles.md)
 - [The stall bound for requests behind the first](decisions/request-backlog.md)

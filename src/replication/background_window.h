@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <limits>
+#include <vector>
 
 #include "common/units.h"
 
@@ -12,14 +15,18 @@ struct BackgroundLimits {
   // raise it.
   Duration base_delay{};
   Duration allowed_delay{};
-  // The rate that the stream keeps behind a queue of up to 20 ms. Behind a longer one it keeps the
-  // same window, so its rate falls in proportion. If that queue also drops packets, the rate
-  // falls further, by up to ten times.
+  // The rate that the stream keeps behind a standing queue of up to 20 ms. Behind a longer one its
+  // rate falls in proportion. If that queue also drops packets, the rate falls further, by up to
+  // ten times.
   uint64_t min_bytes_per_second = 0;
   // It keeps that rate behind a queue of up to 200 ms, and despite losses.
   bool is_competing = false;
   // Above its floor, it seeks no higher rate than this, unless this is 0.
   uint64_t max_bytes_per_second = 0;
+  // Unless this is 0, the rate has a ceiling, which starts at this rate and never falls below it.
+  uint64_t calm_bytes_per_second = 0;
+  // Of the ceiling's logarithm. It is negative while the foreground is too slow.
+  double ceiling_growth_per_second = 0;
 };
 
 // Delay-based congestion control for one stream of background requests, such as a fill flow.
@@ -30,6 +37,10 @@ struct BackgroundLimits {
 // queue forms. The window itself seeks the size at which half of the delays exceed the target. A
 // higher quantile would mostly measure the foreground's own bursts
 // (journal/decisions/recopy-feedback.md).
+//
+// A median shows no queue until a resource is half busy, and by then the foreground's tail has
+// doubled. So the rate also has a ceiling, which follows the foreground's own latency over seconds
+// (journal/decisions/replay-ceiling.md).
 class BackgroundWindow {
  public:
   // The rate that every stream keeps whatever the delay, if one block per round trip allows it.
@@ -43,34 +54,42 @@ class BackgroundWindow {
   Duration get_send_delay(uint64_t unanswered_bytes, MonotonicTime now);
   void record_send(uint64_t size_bytes, MonotonicTime now);
   // The network's part of a reply's delay, which reveals lost packets and the path's rate.
-  void record_round_trip(uint64_t size_bytes, Duration round_trip);
+  // `has_retransmitted` covers the time since the previous reply.
+  void record_round_trip(uint64_t size_bytes, Duration round_trip, bool has_retransmitted);
   // `delay` is how long the request of `size_bytes` took.
   void record_reply(uint64_t size_bytes, Duration delay, const BackgroundLimits& limits);
 
  private:
+  static constexpr double kNoCeiling = std::numeric_limits<double>::infinity();
+
   // From the latest request to the next.
   Duration get_send_interval() const;
   // Sets rerouted_delay_ from latest_delay_.
   void detect_longer_path(Duration allowed_delay);
+  bool is_below_floor(bool is_competing) const;
+  void adjust_ceiling(uint64_t size_bytes, const BackgroundLimits& limits);
 
   double window_bytes_ = 0;
   // Of BackgroundLimits::min_bytes_per_second. Below 1 from a loss until it has recovered.
   double floor_share_ = 1;
   double min_rate_ = kMinBytesPerSecond;
+  double ceiling_rate_ = kNoCeiling;
   // The window has delayed a request since it last grew, so a larger one would be used.
   bool is_limiting_ = false;
   uint64_t reply_count_ = 0;
   Duration latest_delay_{};
+  std::array<Duration, 8> recent_delays_{};
   Duration latest_round_trip_{};
   Duration min_round_trip_ = 1h;
   // A lower bound of the path's rate: the most that one request has achieved.
   double path_bytes_per_second_ = 0;
   Duration min_delay_ = Duration::max();
-  // The delay of a path that has become much longer than min_delay_, or 0.
+  // The delay of a path that has become much longer than min_delay_, or 0, and the highest
+  // delay that its jitter explains.
   Duration rerouted_delay_{};
-  // Of the latest replies that had the same long delay at the minimum rate.
-  Duration steady_delay_{};
-  uint64_t steady_reply_count_ = 0;
+  Duration max_rerouted_delay_{};
+  // Of the latest replies, as long as all of them were that slow at the minimum rate.
+  std::vector<Duration> long_delays_;
   // Of the first replies, which arrive while the rate is still low.
   Duration initial_mean_delay_{};
   Duration target_delay_{};

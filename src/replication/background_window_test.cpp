@@ -1,6 +1,7 @@
 #include "replication/background_window.h"
 
 #include <map>
+#include <numbers>
 #include <random>
 #include <vector>
 
@@ -26,6 +27,7 @@ class BackgroundWindowTest : public testing::Test {
     Stream* stream;
     uint64_t size_bytes;
     MonotonicTime send_time;
+    bool is_lost;
   };
 
   // Returns the bytes per second that were sent, and records the queue's length in `queue_delays`.
@@ -37,7 +39,8 @@ class BackgroundWindowTest : public testing::Test {
            requests.erase(requests.begin())) {
         const Request& request = requests.begin()->second;
         request.stream->unanswered_bytes -= request.size_bytes;
-        request.stream->window.record_round_trip(request.size_bytes, now - request.send_time);
+        request.stream->window.record_round_trip(request.size_bytes, now - request.send_time,
+                                                 request.is_lost);
         request.stream->window.record_reply(request.size_bytes, now - request.send_time, limits);
       }
       for (Stream& stream : streams) {
@@ -46,7 +49,7 @@ class BackgroundWindowTest : public testing::Test {
         stream.window.record_send(size_bytes, now);
         stream.unanswered_bytes += size_bytes;
         stream.last_reply_time = std::max(stream.last_reply_time, transmit_request(size_bytes));
-        requests.insert({stream.last_reply_time, {&stream, size_bytes, now}});
+        requests.insert({stream.last_reply_time, {&stream, size_bytes, now, is_last_request_lost}});
         total_bytes += size_bytes;
       }
       queue_delays.record(std::max(busy_until, now) - now);
@@ -60,8 +63,8 @@ class BackgroundWindowTest : public testing::Test {
     busy_until = std::max(busy_until, now);
     const bool is_overflow = busy_until - now > max_queue_delay;
     overflow_count += is_overflow ? 1 : 0;
-    if (is_overflow || std::bernoulli_distribution(loss_probability)(random))
-      return busy_until + delay + 200ms;
+    is_last_request_lost = is_overflow || std::bernoulli_distribution(loss_probability)(random);
+    if (is_last_request_lost) return busy_until + delay + 200ms;
     busy_until += from_seconds(static_cast<double>(size_bytes) / link_bytes_per_second);
     return busy_until + delay;
   }
@@ -74,6 +77,7 @@ class BackgroundWindowTest : public testing::Test {
   Duration max_queue_delay = Duration::max();
   double loss_probability = 0;
   std::mt19937 random;
+  bool is_last_request_lost = false;
   int64_t request_count = 0;
   int64_t overflow_count = 0;
   LatencyHistogram queue_delays;
@@ -190,6 +194,19 @@ TEST_F(BackgroundWindowTest, StaysNearItsMaximumRateOnAnIdleLink) {
   limits.max_bytes_per_second = 10 * kMiB;
   run_for(2s);
   EXPECT_NEAR(run_for(1s), 10 * kMiB, kMiB);
+}
+
+TEST_F(BackgroundWindowTest, CeilingFollowsItsGrowthAndStaysAboveTheCalmRate) {
+  limits.calm_bytes_per_second = kMiB;
+  run_for(1s);
+  EXPECT_NEAR(run_for(1s), kMiB, kMiB / 20);
+  limits.ceiling_growth_per_second = std::numbers::ln2;
+  run_for(3s);
+  limits.ceiling_growth_per_second = 0;
+  EXPECT_NEAR(run_for(1s), 8 * kMiB, kMiB);
+  limits.ceiling_growth_per_second = -1;
+  run_for(5s);
+  EXPECT_NEAR(run_for(1s), kMiB, kMiB / 20);
 }
 
 TEST_F(BackgroundWindowTest, UsesAJitteryPathWithoutABaseline) {

@@ -330,13 +330,8 @@ void DiskService::run_periodic_work() {
 
   revocations_.return_lost_revocations();
   const LatencyHistogram& latencies = statistics_.finish_interval(runtime_.get_time());
-  using enum ForegroundBaseline::Phase;
-  if (fill_receiver_.update_sources() || fill_sender_.has_flows()) {
-    baseline_.record_latencies(latencies, kFilling);
-  } else {
-    baseline_.record_latencies(latencies,
-                               links_.list_unreachable_peers().empty() ? kNormal : kOutage);
-  }
+  baseline_.record_interval(latencies, statistics_.get_written_bytes(),
+                            fill_receiver_.update_sources() || fill_sender_.has_flows());
   fill_sender_.update_flows();
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();

@@ -102,11 +102,15 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
   BackgroundLimits limits = context_.baseline.get_limits();
   const Duration usual_delay =
       std::max<Duration>(context_.baseline.get_median().value_or(delay), 1us);
+  const bool is_replay = !fills_.empty() && !fills_.begin()->second.order.is_full_copy();
+  // A busy event loop may have no capacity for that floor.
+  const bool has_replay_floor =
+      is_replay && context_.host.get_advice(VolumeId{}, runtime_.get_time()).is_processor_busy == 0;
   const auto server_floor =
-      static_cast<uint64_t>(kMinBlockShare * kBlockBytes / to_seconds(usual_delay));
-  limits.min_bytes_per_second =
-      std::max(lease_.min_bytes_per_second(),
-               server_floor / std::max<size_t>(context_.leased_flow_count, 1));
+      std::max(static_cast<uint64_t>(kMinBlockShare * kBlockBytes / to_seconds(usual_delay)),
+               has_replay_floor ? context_.baseline.get_replay_floor() : 0);
+  const size_t flow_count = std::max<size_t>(context_.leased_flow_count, 1);
+  limits.min_bytes_per_second = std::max(lease_.min_bytes_per_second(), server_floor / flow_count);
   limits.is_competing = lease_.is_rebuild();
   const bool is_idle = reply.is_idle != 0 && context_.statistics.is_idle(runtime_.get_time());
   if (is_idle) {
@@ -115,13 +119,19 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
   } else {
     limits.max_bytes_per_second = lease_.sufficient_bytes_per_second();
   }
+  limits.calm_bytes_per_second =
+      is_idle || is_urgent_ ? 0 : limits.calm_bytes_per_second / flow_count;
   if (is_urgent_) limits.allowed_delay = std::max(limits.allowed_delay, kUrgentAllowedDelay);
   // A fill reads one chunk at a time, so a slow read must be large enough for the floor.
   const double floor_bytes =
       static_cast<double>(lease_.min_bytes_per_second()) * to_seconds(sent.read_delay);
   min_chunk_bytes_ =
       lease_.is_rebuild() ? (3 * min_chunk_bytes_ + static_cast<uint64_t>(floor_bytes)) / 4 : 0;
-  window_.record_round_trip(sent.window_bytes, reply_delay - 1us * reply.hold_microseconds);
+  const uint32_t retransmitted_count =
+      connection_->get_channel().count_segments().value_or(SegmentCounts{}).retransmitted;
+  window_.record_round_trip(
+      sent.window_bytes, reply_delay - 1us * reply.hold_microseconds,
+      std::exchange(retransmitted_count_, retransmitted_count) != retransmitted_count);
   window_.record_reply(sent.window_bytes, delay, limits);
 }
 
@@ -207,6 +217,7 @@ void FillFlow::close_connection() {
   charge_traffic();
   connection_.reset();
   charged_traffic_ = {};
+  retransmitted_count_ = 0;
   unanswered_cost_ = {};
   target_time_ = MonotonicTime::min();
   for (const SentFrame& sent : std::exchange(unanswered_frames_, {})) {

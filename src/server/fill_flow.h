@@ -120,6 +120,7 @@ class FillFlow : private Connection::Handler {
   std::unique_ptr<Timer> advance_timer_;
   std::unique_ptr<Connection> connection_;
   StreamTraffic charged_traffic_;
+  uint32_t retransmitted_count_ = 0;  // Of the connection, at its latest reply.
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;

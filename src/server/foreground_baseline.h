@@ -13,19 +13,15 @@ namespace buddy {
 // outage that it ends.
 class ForegroundBaseline {
  public:
-  enum class Phase {
-    kNormal,
-    // The server misses a partner. After a few seconds, the heal will start with the lowest limits.
-    kOutage,
-    // It sends or receives fills.
-    kFilling,
-  };
-
   ForegroundBaseline();
 
-  // Of about one second of the small writes that the server served as the primary.
-  void record_latencies(const LatencyHistogram& latencies, Phase phase);
+  // Of about one second: the small writes that the server served as the primary, and the data of
+  // all writes and appends since its start. `is_filling` if it sends or receives fills.
+  void record_interval(const LatencyHistogram& latencies, uint64_t total_bytes, bool is_filling);
+  // The calm rate is that of all flows together.
   const BackgroundLimits& get_limits() const { return limits_; }
+  // The bytes per second that all replays together may send although their delays are high.
+  uint64_t get_replay_floor() const;
   // The usual write latency. It is empty before the first 50 writes.
   std::optional<Duration> get_median() const {
     return medians_.empty() ? std::nullopt : std::optional(median_);
@@ -35,11 +31,13 @@ class ForegroundBaseline {
   LatencyHistogram unfinished_group_;
   // One entry per group of samples, oldest first.
   std::deque<Duration> medians_;
+  std::deque<Duration> means_;
   std::deque<Duration> p99s_;
   Duration median_{};
+  Duration mean_{};
   Duration p99_{};
-  // Below 1 while the current p99 exceeds its goal.
-  double scale_ = 1;
+  uint64_t total_bytes_ = 0;
+  double bytes_per_second_ = 0;
   BackgroundLimits limits_;
 };
 

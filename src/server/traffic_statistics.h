@@ -20,6 +20,8 @@ class TrafficStatistics {
   void record_append(const Frame& frame, MonotonicTime now);
   // Of all requests, appends and fills so far. See rpc/load_unit.h.
   uint64_t get_total_cost() const { return total_cost_; }
+  // The data of all writes and appends so far.
+  uint64_t get_written_bytes() const { return total_.written_bytes + total_.appended_bytes; }
   bool is_idle(MonotonicTime now) const { return now >= idle_time_; }
 
   // Returns the latencies of the small writes since the previous call.

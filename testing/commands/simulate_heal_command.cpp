@@ -62,6 +62,8 @@ class SimulateHealCommand : public Command {
     options.add_flag("--mixed", scenario_.has_mixed_sizes, "Requests of 4 KiB to 512 KiB");
     options.add_flag("--boot-storm", scenario_.has_boot_storm, "Double the requests at the heal");
     options.add_flag("--jitter", scenario_.has_jitter, "The network delays of busy machines");
+    options.add_duration("--starved-delay", scenario_.starved_server_delay,
+                         "The mean delay of one source's packets after the heal");
     options.add_flag("--fault-free", is_fault_free_, "The same load without the outage");
     options.add_flag("--no-heal", is_outage_continued_, "The outage continues, without re-copy");
     options.add("--lost-servers", scenario_.max_lost_server_count, "Cut off only so many servers");

@@ -105,6 +105,7 @@ class HealSimulation {
     if (scenario_.fault != Fault::kNone) isolate_lost_servers();
     world_.run_for(scenario_.outage);
     if (scenario_.fault == Fault::kHealedOutage) deployment_.get_network().heal_partitions();
+    if (scenario_.starved_server_delay > 0s) starve_server();
     measure_latencies(observe_heal(primary_count));
     for (const Load* load : {&load_, &boot_storm_}) {
       if (load->result.is_correct()) continue;
@@ -165,6 +166,18 @@ class HealSimulation {
     for (SimulatedServer& server : deployment_.get_servers()) {
       if (!lost_servers_.contains(server.get_loop_options().front().name)) continue;
       deployment_.get_network().isolate_host(server.get_host());
+    }
+  }
+
+  void starve_server() {
+    auto& servers = deployment_.get_servers();
+    const SimulatedServer& starved = *std::ranges::find_if(servers, [this](SimulatedServer& server) {
+      return !lost_servers_.contains(server.get_loop_options().front().name);
+    });
+    SimulatedNetwork& network = deployment_.get_network();
+    for (const SimulatedServer& server : servers) {
+      network.get_link(starved.get_host(), server.get_host()).conditions =
+          network.get_link(server.get_host(), starved.get_host()).conditions = LinkConditions{.mean_batch_interval = scenario_.starved_server_delay};
     }
   }
 

@@ -26,6 +26,9 @@ struct HealScenario {
   bool has_boot_storm = false;
   // The network has the delay and the jitter of busy virtual machines.
   bool has_jitter = false;
+  // From the heal on, one surviving server gets its packets in batches at this mean interval, as on
+  // a host that has lost much of its processor time. 0 disables that.
+  Duration starved_server_delay{};
   Fault fault = Fault::kHealedOutage;
   // The outage cuts off only this many servers of the zone, rack by rack.
   uint32_t max_lost_server_count = UINT32_MAX;

@@ -74,6 +74,17 @@ TEST_F(HealSimulationTest, MeetsEveryGoalWithTheJitterOfRealMachines) {
   expect_timely_heal(45s);
 }
 
+// Without the floor that follows the load of the source, this heal takes 235 s.
+TEST_F(HealSimulationTest, ReplayFromAStarvedServerKeepsItsFloor) {
+  scenario.bottleneck = BottleneckKind::kProcessor;
+  scenario.has_jitter = true;
+  scenario.starved_server_delay = 25ms;
+  scenario.outage = 20s;
+  scenario.timeout = 130s;
+  report = run_simulation(scenario);
+  expect_timely_heal(120s);
+}
+
 TEST_F(HealSimulationTest, MeetsEveryGoalOnASlowZoneLinkOnlyWithFeedback) {
   EXPECT_LE(measure_p99_over_goal(Fault::kContinuedOutage), 1);
   expect_timely_heal(10min);

@@ -142,7 +142,7 @@ TEST_F(QueuedReplayTest, ReplayBehindALongQueueMeetsItsDeadline) {
 
 TEST_F(QueuedReplayTest, ReplayBehindAVaryingQueueMeetsItsDeadline) {
   ASSERT_NO_FATAL_FAILURE(run_replay(220ms, 320ms, /*mib_count=*/16));
-  check_known_miss(replay_duration_ / 1s, 10min / 1s, 2, "the replay keeps only its minimum rate");
+  EXPECT_LE(replay_duration_ / 1s, 10min / 1s);
 }
 
 }  // namespace

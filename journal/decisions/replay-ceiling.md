@@ -1,0 +1,57 @@
+# A ceiling and a floor that follow the guests' load
+
+## Problem
+
+The replay was too fast on quiet hardware, and too slow on noisy hosts.
+
+| observation | cause |
+| --- | --- |
+| At 20% use, three cases of the heal matrix missed the p99 goal, and healed in a third of their time | The window holds the median delay at a target, and a median shows no queue below 50% use. Scaling that target by the source's p99 had no effect there, because it cannot fall below the path's own delay |
+| On 2,016 servers, 79% of the volumes healed in 45 s, and 1,016 were left after 100 s | On a host that lost 40% of its time, every source sent 150 KB/s for 70 s, which is the minimum of 16 KiB/s for each flow. Every delay exceeded the target, and the floor of a twentieth of a block per write latency was no higher |
+| Behind a delay of 220 to 320 ms, 16 MiB took over 10 minutes | Only a constant delay counted as a longer path |
+
+Figures are single runs of `buddy simulate-heal` with seed 71, 6 servers, 120 volumes and 600 requests/s. A cell is the affected volumes' p99 in the worst 10 s, and the
+time to heal. The goals are 4.6 ms on zone links and 3.6 ms on processors.
+
+## The ceiling
+
+A second, slow control bounds the rate. The question was what it should measure.
+
+| the ceiling follows | zone links 20%, outage of 600 s | processors 20% | processors 30% with jitter |
+| --- | --- | --- | --- |
+| No ceiling | 5.4 ms, 180 s | 6.1 ms, 169 s | 30 ms, 62 s (seed 5) |
+| The frames' p90, against the writes' usual one plus the allowance | 5.1 ms, 183 s | 3.8 ms, 198 s | |
+| The frames' p95, against the writes' p90 plus 40% of the allowance | 4.4 ms | 3.5 ms | 30 ms, **568 s** (seed 5) |
+| The mean of the source's writes, with the scaled target (outage of 300 s) | 4.1 ms | 4.0 ms | 31 ms, 93 s |
+| **The same without the scaled target** (outage of 300 s) | 4.1 ms | 3.5 ms | 32 ms, 77 s |
+
+- **Wrong guess: that the flow's own frames are the better probe,** because there are more of them and they take the right path. They are paced, and pause during bursts, so their p90 hardly rose
+  between 0.4 and 4.5 MB/s. A threshold that was tight enough on links passed all four missed cases, and then held a heal with jitter at its floor for no gain.
+- The writes compare with their own past, so they need no offset. Their mean is a better signal than a quantile: with 75 samples per second, its noise is about one margin.
+- The ceiling first limited the window. With jitter, the rate was then 60% of it. It now paces the frames.
+- The scaled target and the phase "outage" are deleted. They also made every heal start slowly.
+
+## The floor
+
+`--starved-delay` reproduces the noisy host. From the heal on, one source gets its packets in batches. The outage is 120 s, with jitter, and the cells are the time to heal.
+
+| change, each on top of the last | batches every 10 ms | 25 ms | 60 ms |
+| --- | --- | --- | --- |
+| Before | 575 s | over 600 s | over 600 s |
+| A floor of a fifth of the source's write rate; a loss needs a retransmission | | 402 s | over 600 s |
+| The floor yields to the lowest of 8 delays, and its window holds the latest delay | | 363 s | over 600 s |
+| **Its window holds their mean** | | 301 s | 471 s |
+| The lowest of 16 delays | 251 s | 292 s | 382 s |
+
+The p99 did not change: 170 ms at 25 ms, which the batches cause. With 16 delays, a floor above the capacity kept a median queue of 29 ms, against a test's limit of 25.
+The rule on retransmissions was not measured by itself. In a model of a target that pauses for 240 ms at a time, the old rule took each pause for a loss, and kept a tenth of the floor.
+
+**The floor harmed a saturated processor.** With mixed sizes at 70%, it raised the unaffected volumes' p99 from 0.1 to 5.8 s. A source whose loop uses over half of a core now has no such floor, which gives 0.1 s again.
+
+The replay behind 220 to 320 ms now takes 73 s. The flow accepts a band of delays whose lower end is constant.
+
+## The status
+
+- "About 0 B remaining": a replay's size was fixed at its start. After a short outage, the temporary buddy has not yet reported it, and each log entry counts as one block. That also removed the deadline's floor.
+  This cause is from reading the code, and a unit test shows it. The original run was not repeated.
+- "18 minutes" for a heal of 5: the estimate took a crawling flow's rate, although its floor would have ended it by the deadline.
