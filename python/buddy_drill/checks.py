@@ -262,7 +262,16 @@ def measure_recovery(measurements: Measurements) -> Iterator[Figure]:
     status = measurements.status
     if measurements.run.heal_time is not None:
         yield measure_heal_time(measurements, measurements.run.heal_time)
-    yield Figure("full_copy_bytes", "Full copies", status.get_increase("full_copy_bytes"), "B")
+    full_copy_bytes = status.get_increase("full_copy_bytes")
+    needed_bytes = min(full_copy_bytes, measurements.run.slowed_pair_bytes)
+    notes = [f"beyond {format_bytes(needed_bytes)} for volumes on two slowed servers"]
+    yield Figure(
+        "full_copy_bytes",
+        "Full copies",
+        full_copy_bytes - needed_bytes,
+        "B",
+        notes if needed_bytes else [],
+    )
     volumes = measurements.bench.volumes
     if changed_bytes := sum(volume.changed_bytes for volume in volumes if volume.is_affected):
         replay_bytes = status.get_increase("replay_bytes")

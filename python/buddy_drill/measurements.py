@@ -229,6 +229,8 @@ class RunDescription:
     crashed_processes: list[str] | None = None
     suspicion_times: list[float] | None = None
     false_outliers: list[str] | None = None
+    # The size of the volumes whose members were both slowed. They can leave only by a full copy.
+    slowed_pair_bytes: int = 0
     p99_period: list[float] = field(default_factory=list)
     dropped_packets: int | None = None
     unmarked_fill_packets: int | None = None

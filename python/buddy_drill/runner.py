@@ -115,11 +115,12 @@ class DrillRunner:
     def _run_load(self) -> None:
         scenario = self._scenario
         steps = self._plan_steps()
-        placement: Placement = {
-            volume["name"]: (volume["primary"], volume["buddy"])
+        volumes = [
+            volume
             for volume in self._admin.query_json("volume", "list")
             if volume["name"].startswith(VOLUME_PREFIX)
-        }
+        ]
+        placement: Placement = {item["name"]: (item["primary"], item["buddy"]) for item in volumes}
         hold_down_seconds = self._admin.query_json("settings", "show")["hold_down_seconds"]
         with announce_phase("Attaching them"):
             benches = self._start_benches(steps, placement, hold_down_seconds)
@@ -144,9 +145,12 @@ class DrillRunner:
 
         fault_time, heal_time = get_outage_period(steps) if steps else (None, None)
         periods = self._find_exempt_periods(placement, steps, start_time)
-        slowed_names = [
-            step.get_server_names() for step in steps if step.event.action in GRAY_ACTIONS
-        ]
+        slowed_names = {
+            name
+            for step in steps
+            if step.event.action in GRAY_ACTIONS
+            for name in step.get_server_names()
+        }
         description = {
             "environment": f"{scenario.cluster.servers} servers on one machine with"
             f" {self._core_count} cores, data on {' on '.join(reversed(self._file_systems))}",
@@ -157,7 +161,12 @@ class DrillRunner:
             "exempt_volumes": sorted({name for period in periods for name in period.volumes}),
             "exempt_periods": [vars(period) for period in periods],
             "suspicion_times": [item - start_time for item in self._cluster.list_suspicion_times()],
-            "false_outliers": sorted(self._cluster.list_outlier_names().difference(*slowed_names)),
+            "false_outliers": sorted(self._cluster.list_outlier_names() - slowed_names),
+            "slowed_pair_bytes": sum(
+                volume["size_bytes"]
+                for volume in volumes
+                if slowed_names.issuperset(placement[volume["name"]])
+            ),
             "p99_period": scenario.load.p99_period,
             "dropped_packets": drop_count,
             "unmarked_fill_packets": network.count_unmarked_fill_packets(),

@@ -38,6 +38,36 @@ TEST_F(EjectionTest, SuspectPrimaryBecomesTheBuddyAndThenARetainedCopy) {
   EXPECT_NE(volume_.find_copy(kA), nullptr);
 }
 
+TEST_F(EjectionTest, SuspectWithTheOnlyCompleteCopyIsLeftAfterAFullCopyWithoutAWait) {
+  add_suspect(kB);
+  reconfigure(volume_, kA, kC, 100);
+  world.run_for(10s);
+  EXPECT_TRUE(fills.empty());
+  add_suspect(kA);
+  // The retained copy does not carry the volume's requests.
+  EXPECT_EQ(fills.at(volume_.id).second.source, kB);
+  EXPECT_EQ(fills.at(volume_.id).second.target, kC);
+  end_fill(volume_, FillOutcome::kRecorded);
+  world.run_for(2s);
+  EXPECT_EQ(directives[volume_.id], (SentDirective{kC, kA}));
+}
+
+TEST_F(EjectionTest, VolumeLeavesOneOfTwoSimultaneousSuspectsAtOnce) {
+  statuses[kA].is_suspect = true;
+  planner->on_disk_changed(kA);
+  add_suspect(kB);
+  EXPECT_EQ(directives[volume_.id], (SentDirective{kA, kC}));
+}
+
+TEST_F(EjectionTest, SuspectSurvivorAwaitsTheAbsentCopyDuringAMassOutage) {
+  for (const DiskId disk : {kB, DiskId{9}}) set_reachable(disk, false);
+  reconfigure(volume_, kA, kC, 100);
+  world.run_for(3s);
+  add_suspect(kA);
+  world.run_for(10min);
+  EXPECT_TRUE(fills.empty());
+}
+
 TEST_F(EjectionTest, IdleVolumeLeavesAtItsFirstRequest) {
   request_rates.clear();
   add_suspect(kB);

@@ -175,7 +175,8 @@ class VolumePlanner {
 
   // Fills the start of `gap`. Members come first, because a retained copy also sends blocks that
   // have been overwritten since. But the former temporary buddy comes first for a replay: it has
-  // just lost this volume's load, which the primary still carries.
+  // just lost this volume's load, which the primary still carries. For the same reason, a member
+  // that is a suspect comes last.
   VolumePlan plan_fill(DiskId target, const SequenceRanges& gap, FillPriority priority) const {
     const SequenceRange first_range = gap.get_ranges().front();
     boost::container::small_vector<std::pair<DiskId, SequenceRange>, 4> sources;
@@ -190,7 +191,9 @@ class VolumePlanner {
       const bool is_former_buddy =
           priority == FillPriority::kReplay && !volume_.is_member(source.first) &&
           !has_base_data(*volume_.find_copy(source.first)) && get_disk(source.first).accepts_copies;
-      return std::tuple(source.second.through, is_former_buddy, volume_.is_member(source.first),
+      const bool is_member = volume_.is_member(source.first);
+      return std::tuple(source.second.through, is_former_buddy,
+                        !is_member || !get_disk(source.first).is_suspect, is_member,
                         !is_leaving(source.first), source.first);
     });
     const auto& [source, range] = sources[hints_.failure_count % sources.size()];
@@ -260,7 +263,8 @@ class VolumePlanner {
   // survivor the only copy that can serve at once, so an idle volume keeps its complete pair.
   std::optional<VolumePlan> plan_ejection(DiskId survivor) const {
     const DiskId suspect = volume_.get_other_member(survivor);
-    if (disks_.is_disrupted() || get_disk(survivor).availability != Availability::kStable ||
+    const bool is_survivor_stable = get_disk(survivor).availability == Availability::kStable;
+    if (disks_.is_disrupted() || !(is_survivor_stable || get_disk(survivor).is_suspect) ||
         is_demoted(survivor) || context_.get_state().has_damaged_member(volume_)) {
       return std::nullopt;
     }
@@ -389,8 +393,10 @@ class VolumePlanner {
     return best;
   }
 
-  // The absent copy that would make a full copy unnecessary and is due first, or 0.
+  // The absent copy that would make a full copy unnecessary and is due first, or 0. A volume can
+  // leave a suspect only for a complete member, so a suspect survivor awaits only a hold-down.
   DiskId find_awaited_copy(DiskId survivor) const {
+    const bool can_wait = !get_disk(survivor).is_suspect || disks_.is_disrupted();
     DiskId best{};
     for (const Copy& copy : volume_.copies) {
       if (!can_pair(survivor, copy.disk) || !has_base_data(copy)) continue;
@@ -398,7 +404,7 @@ class VolumePlanner {
       if (get_disk(copy.disk).is_draining && get_disk(copy.disk).is_readable) continue;
       const Availability availability = get_rejoin_availability(copy.disk);
       if (availability == Availability::kHeldDown) return copy.disk;
-      if (availability == Availability::kAwaited) best = copy.disk;
+      if (availability == Availability::kAwaited && can_wait) best = copy.disk;
     }
     return best;
   }

@@ -130,6 +130,19 @@ TEST_F(OutlierTest, VolumesLeaveLossyOrDelayedLinks) {
   }
 }
 
+TEST_F(OutlierTest, VolumeLeavesTwoFaultyMembersByAFullCopy) {
+  start_volumes({.server_count = 18}, 54);
+  requests.push_back(volume);
+  request_interval = 6ms;
+  const Duration initial_p99 = measure_p99(5s);
+  set_disk_conditions(*old_primary, kSlowDisk);
+  set_link_conditions(*old_buddy, {.loss_probability = 0.03});
+  ASSERT_TRUE(run_load(
+      90s, [&] { return count_memberships(*old_primary) + count_memberships(*old_buddy) == 0; }));
+  EXPECT_LT(measure_p99(5s), 2 * initial_p99);
+  EXPECT_GE(cluster->get_state().full_copy_bytes, kPrefilledBytes);
+}
+
 // Such a disk is as fast as its peers while it is idle.
 TEST_F(OutlierTest, ThrottledDiskStaysAwayAndIsReplacedAfterTheWait) {
   for (const uint64_t operations_per_second : {10, 40}) {
