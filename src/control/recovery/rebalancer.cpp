@@ -162,7 +162,7 @@ void Rebalancer::examine_volumes() {
     };
     const bool is_unbalanced =
         get_excess(volume.primary) - get_excess(volume.buddy) > kPrimaryThreshold;
-    if (is_buddy_preferred(volume).value_or(is_unbalanced) &&
+    if (is_buddy_preferred(volume).value_or(is_unbalanced) && can_buddy_write(volume) &&
         context_.send_directive(volume.id, volume.buddy, volume.primary)) {
       ++swap_count;
       --primary_changes[volume.primary];
@@ -193,6 +193,11 @@ std::optional<bool> Rebalancer::is_buddy_preferred(const Volume& volume) const {
   return is_near(volume.buddy);
 }
 
+bool Rebalancer::can_buddy_write(const Volume& volume) const {
+  return !context_.get_ledger(*context_.get_state().disks.find(volume.buddy))
+              .blocks_writes(volume.find_copy(volume.buddy));
+}
+
 int64_t Rebalancer::get_primary_excess(DiskId disk) const {
   const Disk& record = *context_.get_state().disks.find(disk);
   return static_cast<int64_t>(record.primary_count - record.volumes.size() / 2);
@@ -202,7 +207,8 @@ int64_t Rebalancer::get_primary_excess(DiskId disk) const {
 // alone would give a returned zone the primaries of all the busiest volumes, since they heal first.
 bool Rebalancer::should_restore_primary(const Volume& volume) const {
   const ClusterState& state = context_.get_state();
-  if (!state.settings.is_rebalance_enabled() || !is_movable(volume)) return false;
+  if (!state.settings.is_rebalance_enabled() || !is_movable(volume) || !can_buddy_write(volume))
+    return false;
   // Moving the only primary of a disk would pause the volume and even out nothing.
   return is_buddy_preferred(volume).value_or(volume.copies.front().disk == volume.buddy &&
                                              get_primary_excess(volume.buddy) < kPrimaryThreshold &&

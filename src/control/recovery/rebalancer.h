@@ -65,6 +65,8 @@ class Rebalancer {
   void separate_members(const Volume& volume);
   // Whether the buddy is in the preferred zone, or nothing if both members or neither are.
   std::optional<bool> is_buddy_preferred(const Volume& volume) const;
+  // A primary that takes no write would give its role back at the next one.
+  bool can_buddy_write(const Volume& volume) const;
   // Its number of primaries, beyond half of its copies.
   int64_t get_primary_excess(DiskId disk) const;
   bool should_restore_primary(const Volume& volume) const;
