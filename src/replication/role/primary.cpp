@@ -129,7 +129,7 @@ void Primary::poll() {
   const MonotonicTime now = host_.get_runtime().get_time();
   while (!append_queue_.empty() && is_limited_by_snapshots(append_queue_.front())) {
     const PendingRequest& request = append_queue_.front();
-    if (now < request.arrival_time + kSnapshotSpaceTimeout) break;
+    if (now < request.arrival_time + kSnapshotSpaceTimeout || must_defer_write(request)) break;
     send_refusal(request, ReplyStatus::kNoSpace);
     merge_cache_.release(request.header);
     append_queue_.pop_front();
@@ -482,7 +482,8 @@ bool Primary::lacks_space(const PendingRequest& request) const {
 void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {
   const auto try_refuse = [&](const PendingRequest& request) {
     if (request.arrival_time >= arrived_before) return false;
-    const bool needs_space = status == ReplyStatus::kUnavailable && lacks_space(request);
+    const bool needs_space =
+        status == ReplyStatus::kUnavailable && lacks_space(request) && !must_defer_write(request);
     send_refusal(request, needs_space ? ReplyStatus::kNoSpace : status);
     return true;
   };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/snapshot_requests.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -144,6 +145,45 @@ TEST_F(OvercommitTest, WritesWaitOnFullDisksUntilATrim) {
   submit_blocks(volumes[0], VolumeHistory::Kind::kZero, 0, kVolumeBlocks);
   EXPECT_TRUE(wait_for_replies());
   expect_convergence();
+}
+
+// One disk stays just below the limit, so it takes the primaries of the waiting volumes.
+TEST_F(OvercommitTest, RolesStayUnchangedWhileWritesWait) {
+  start_sold_out_cluster(/*server_count=*/3);
+  for (const VolumeId id : volumes) ASSERT_TRUE(cluster->attach_volume(id));
+  for (uint64_t block = 0; block < kVolumeBlocks; block += kStepBlocks) {
+    for (const VolumeId id : volumes) {
+      submit_blocks(id, VolumeHistory::Kind::kWrite, block, kStepBlocks);
+      cluster->run_for(20ms);
+    }
+  }
+  cluster->run_for(5s);
+  const uint64_t configuration_count = get_counter("control.configuration");
+  cluster->run_for(1min);
+  EXPECT_GT(pending_count, 0);
+  EXPECT_EQ(get_counter("control.configuration"), configuration_count);
+}
+
+TEST_F(OvercommitTest, PartialWriteBehindASlowReadWaitsForSpaceDespiteASnapshot) {
+  start_sold_out_cluster(/*server_count=*/2);
+  volume = volumes.front();
+  ASSERT_TRUE(
+      cluster->execute_request(make_delete_request(cluster->get_volume(volumes.back()).name)));
+  volumes.pop_back();
+  while (written_blocks[volume] < kVolumeBlocks) ASSERT_TRUE(grow_volume(volume));
+  ASSERT_TRUE(cluster->execute_request(*make_create_snapshot_request("thin-0@first", {})));
+  ASSERT_TRUE(cluster->write_blocks(volume, 0, kVolumeBlocks / 2));
+  ASSERT_NE(grow_until_blocked(), VolumeId{});
+  cluster->run_for(5s);
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_disk_conditions(server, {.minimum_latency = 1300ms, .maximum_latency = 1300ms});
+  // It exceeds the snapshot's headroom.
+  const auto is_answered = std::make_shared<bool>(false);
+  get_client().submit_request(volume, VolumeHistory::Kind::kWrite, 100 * kSectorsPerBlock,
+                              kStepBlocks * kSectorsPerBlock + 1,
+                              [is_answered](const Result<>&) { *is_answered = true; });
+  cluster->run_for(10s);
+  EXPECT_FALSE(*is_answered);
 }
 
 TEST_F(OvercommitTest, FullDisksKeepTheRetainedCopiesUntilServersAreAdded) {
