@@ -99,6 +99,9 @@ def test_commands_cover_all_cells(cluster, scratch_directory):
         "volume", "list", "--server", "server-9")} == {2}
     assert cluster.run_json("server-admin", "maintenance", "server-9")["cell"] == 2
     cluster.run("server-admin", "activate", "server-9")
+    volume = cluster.run_json("volume", "list", "--cell", 0)[0]
+    assert "only within its cell 0" in cluster.run_failing(
+        "volume", "move", volume["name"], "--from", volume["buddy"], "--to", "server-9")
 
     assert cluster.run_json("server-admin", "ok-to-stop", "--zone", "zone-1")["names"] == [
         "server-1", "server-4", "server-7"]

@@ -3,8 +3,23 @@
 #include "common/log.h"
 #include "common/quantities.h"
 #include "control/admin/query_service.h"
+#include "rpc/validation.h"
 
 namespace buddy {
+namespace {
+
+// A cell does not know the servers of the others.
+Result<const ServerRecord*> find_server_of_cell(const LeaderContext& context, const Volume& volume,
+                                                const std::string& name) {
+  Result<const ServerRecord*> server = find_server(context.state, name);
+  if (server || count_cells(context.state, context.log.get_options().cell_count) == 1)
+    return server;
+  return make_error(ErrorCode::kNotFound,
+                    "volume '{}' can move only within its cell {}, which has no server {}",
+                    volume.name, context.state.get_cell(), quote_text(name));
+}
+
+}  // namespace
 
 Result<> VolumeMover::move_volume(const Volume& volume, const proto::MoveVolume& request,
                                   proto::LogEntry entry) {
@@ -12,7 +27,8 @@ Result<> VolumeMover::move_volume(const Volume& volume, const proto::MoveVolume&
     queue_leaving_disk(volume, DiskId{}, std::move(entry));
     return {};
   }
-  const Result<const ServerRecord*> server = find_server(context_.state, request.from_server());
+  const Result<const ServerRecord*> server =
+      find_server_of_cell(context_, volume, request.from_server());
   RETURN_IF_ERROR(server);
   RETURN_IF_ERROR(check_movable(volume));
   const Disk* source = &context_.get_disk(volume.primary);
@@ -72,7 +88,7 @@ Result<const Disk*> VolumeMover::choose_target(const Volume& volume, const Disk&
 Result<const Disk*> VolumeMover::choose_disk_of_server(const Volume& volume,
                                                        const Disk& remaining_member,
                                                        const std::string& server_name) const {
-  const Result<const ServerRecord*> server = find_server(context_.state, server_name);
+  const Result<const ServerRecord*> server = find_server_of_cell(context_, volume, server_name);
   RETURN_IF_ERROR(server);
   const Disk* target = nullptr;
   uint64_t target_bytes = 0;
