@@ -5,6 +5,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "client/balanced_read_session.h"
 #include "client/cell_routes.h"
 #include "client/client_context.h"
 #include "client/client_timing.h"
@@ -112,7 +113,8 @@ class NativeClient final : public Client, public ReadSessionSource {
     route.set_volume(to_integer(volume));
     route.set_name(fmt::format("#{}", volume));
     route.set_size_bytes(kMaxVolumeBytes);
-    return open_route(route);
+    if (!context_.options.reads_snapshots_from_buddies) return open_route(route);
+    return std::make_shared<BalancedReadSession>(context_, open_route(route));
   }
 
   void close_route_cache() override { route_cache_.close_file(); }

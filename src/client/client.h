@@ -64,6 +64,8 @@ struct ClientOptions {
   std::shared_ptr<SharedRateLimits> shared_rate_limits;
   // Set by a server. A clone's reads of its parent are the clone's I/O, which its own limits bound.
   bool ignores_rate_limits = false;
+  // Set by a server, because buddies answer only servers. See BalancedReadSession.
+  bool reads_snapshots_from_buddies = false;
 };
 
 using BufferList = boost::container::small_vector<Buffer, 1>;

@@ -27,6 +27,9 @@ class VolumeHandle final : public OpenVolume,
   }
   // For a request that needs no VolumeAccess.
   void submit(VolumeRequest request) override { session_->submit(user_, std::move(request)); }
+  // Of those requests, the unfinished ones.
+  size_t count_requests() const { return user_.request_count; }
+  const std::optional<VolumeRoute>& get_route() const { return session_->get_route(); }
 
  private:
   friend class AccessView;

@@ -21,6 +21,7 @@ class VolumeRoute {
   // 0 until the volume has started. The links are null until then.
   Epoch get_epoch() const { return epoch_; }
   ServerLink* get_primary() const { return primary_; }
+  ServerLink* get_buddy() const { return buddy_; }
   bool are_links_healthy() const {
     return buddy_ != nullptr &&
            std::max(primary_->get_health(), buddy_->get_health()) == Health::kHealthy;

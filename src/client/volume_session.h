@@ -79,6 +79,7 @@ class VolumeSession final : public ServerLink::User,
             throttle_.get_throttled_time(context_.runtime)};
   }
   const std::string& get_name() const { return name_; }
+  const std::optional<VolumeRoute>& get_route() const { return route_; }
   bool is_closed() const { return close_reason_.has_value(); }
 
  private:

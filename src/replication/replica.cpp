@@ -89,6 +89,13 @@ bool Replica::may_request_handover(const PendingRequest& request) const {
 }
 
 void Replica::handle_request(PendingRequest request) {
+  // A reader that takes this server for the primary names an earlier epoch.
+  if (request.header.snapshots.selected != 0 && find_role<BuddyLog>() != nullptr &&
+      request.header.epoch == get_role_epoch()) {
+    if (!buddy_reader_)
+      buddy_reader_ = std::make_unique<BuddyReader>(host_, volume_, get_role_epoch(), view_);
+    return buddy_reader_->handle_request(std::move(request));
+  }
   const bool is_handover = request.header.operation == Operation::kHandover;
   // Otherwise any gateway's key could move the primary of another host's volume.
   if (is_handover && !may_request_handover(request))
@@ -184,6 +191,7 @@ void Replica::end_role(bool is_planned) {
     primary->get_link().send_urgent(leave);
   } else if (const auto* buddy = find_role<BuddyLog>()) {
     if (!is_bug_seeded("buddy_leaves_silently")) buddy->get_link().send_urgent(leave);
+    if (const auto reader = std::move(buddy_reader_)) reader->refuse_all_requests();
   } else if (auto* proposal = find_role<Proposal>()) {
     refuse_held_requests(*proposal);
     proposal->get_link().send_urgent(leave);

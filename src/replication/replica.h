@@ -12,6 +12,7 @@
 #include "replication/reconfiguration/proposal.h"
 #include "replication/replica_scheduler.h"
 #include "replication/role/buddy_log.h"
+#include "replication/role/buddy_reader.h"
 #include "replication/role/primary.h"
 #include "replication/volume_view.h"
 
@@ -144,6 +145,7 @@ class Replica {
   VolumeView::Version forwarded_version_;
 
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
+  std::unique_ptr<BuddyReader> buddy_reader_;  // From a BuddyLog's first read until its end.
 
   ReplicaScheduler::Entry schedule_;
   GrantRequester requester_;

@@ -129,7 +129,8 @@ class DiskService final : private ReplicaHost {
       create_snapshot_client(runtime_, {.controller_addresses = options_.controller_addresses,
                                         .credential = options_.credential,
                                         .io_timeout = kServerHoldTimeout,
-                                        .ignores_rate_limits = true});
+                                        .ignores_rate_limits = true,
+                                        .reads_snapshots_from_buddies = true});
   ImportPacer import_pacer_{runtime_, options_, store_.get_disk_id()};
   ExportPacer export_pacer_{*this, clients_};
   ReplicaTable replicas_;

@@ -19,6 +19,10 @@ void ReplyChecker::record_epochs() {
       initial_write_ends_[id].try_emplace(volume.epoch,
                                           history->second.get_acknowledged_write_end());
     }
+    if (const Disk* buddy = state.disks.find(volume.buddy);
+        buddy != nullptr && volume.is_complete(buddy->id)) {
+      complete_buddies_.try_emplace({id, volume.epoch}, buddy->address);
+    }
     const Disk* primary = state.disks.find(volume.primary);
     if (primary == nullptr || !(primary->is_lost || volume.is_complete(primary->id))) continue;
     // A process that takes over the disk at another address may not continue the epoch.
@@ -62,11 +66,15 @@ Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenReque
   const ClusterState& state = deployment_.get_state();
   const Volume* volume = state.volumes.find(seen.request.volume);
   if (volume == nullptr) return {};
-  const auto primary = complete_primaries_.find({volume->id, reply.epoch});
-  // A snapshot never changes, so a deposed primary may serve it too.
-  const bool is_deposed = reply.epoch < seen.current_epoch && seen.request.snapshots.selected == 0;
-  if (is_deposed || primary == complete_primaries_.end() ||
-      primary->second != stream.source.get_name() + ":" + stream.port) {
+  const auto is_sender = [&](const auto& addresses) {
+    const auto member = addresses.find({volume->id, reply.epoch});
+    return member != addresses.end() &&
+           member->second == stream.source.get_name() + ":" + stream.port;
+  };
+  // A snapshot never changes, so a deposed primary or a complete buddy may serve it too.
+  const bool is_snapshot = seen.request.snapshots.selected != 0;
+  if (is_snapshot && is_sender(complete_buddies_)) return {};
+  if ((reply.epoch < seen.current_epoch && !is_snapshot) || !is_sender(complete_primaries_)) {
     return make_violation(
         "one primary: {} served volume {} in epoch {}, but is not the complete primary of that "
         "epoch, or epoch {} preceded the request",

@@ -31,8 +31,9 @@ class ReplyChecker {
 
   Deployment& deployment_;
   double sample_probability_ = 0.1;
-  // The address of each epoch's primary, once that has been complete.
+  // The address of each epoch's primary and buddy, once that has been complete.
   std::map<std::pair<VolumeId, Epoch>, std::string> complete_primaries_;
+  std::map<std::pair<VolumeId, Epoch>, std::string> complete_buddies_;
   // VolumeHistory::get_acknowledged_write_end() at the start of each epoch.
   std::map<VolumeId, std::map<Epoch, uint64_t>> initial_write_ends_;
   // By connection number and request_id.
