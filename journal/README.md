@@ -19,6 +19,7 @@ describes the present.
 - [Cells in set-up, clients and commands](decisions/cell-commands.md)
 - [Cells](decisions/cells.md)
 - [Reviews of changed checkers and tests](decisions/checker-reviews.md)
+- [A client's packets at the cut](decisions/client-packets-at-the-cut.md)
 - [Retries and failure detection in the client](decisions/client-retries.md)
 - [The client's window](decisions/client-window.md)
 - [The cluster version](decisions/cluster-version.md)

@@ -5,6 +5,7 @@
 
 #include "client/client.h"
 #include "client/flow_control.h"
+#include "client/rate_limiter.h"
 #include "client/route_source.h"
 #include "client/server_link.h"
 
@@ -19,10 +20,21 @@ struct ClientCounters {
 
 // What the volume sessions of one client share.
 struct ClientContext {
+  static constexpr uint64_t kMaxIdleTrafficPerSecond = 20;
+
   ClientContext(Runtime& client_runtime, ClientOptions client_options)
       : runtime(client_runtime),
         options(std::move(client_options)),
-        id(ClientId{runtime.generate_random() | 1}) {}
+        id(ClientId{runtime.generate_random() | 1}) {
+    idle_traffic_limiter.set_rate(kMaxIdleTrafficPerSecond);
+  }
+
+  // Whether a ping or a handshake that no request waits for may begin now. See VolumeRoute.
+  bool try_admit_idle_traffic() {
+    if (idle_traffic_limiter.get_delay(runtime.get_time()) > 0s) return false;
+    idle_traffic_limiter.consume(runtime.get_time(), 1);
+    return true;
+  }
 
   // Creates the link if there is none.
   ServerLink& get_link(DiskId disk) {
@@ -47,6 +59,7 @@ struct ClientContext {
   // Entries are never removed, because links refer to them.
   std::map<DiskId, std::string> addresses;
   std::map<DiskId, ServerLink> links;
+  RateLimiter idle_traffic_limiter;
   ClientCounters counters;
   FlowControl::SharedState flow_control{runtime};
   uint64_t last_number = 0;

@@ -135,6 +135,32 @@ TEST_F(ClientFailoverTest, KeepsWaitingForSlowServerThatAnswersPings) {
   EXPECT_TRUE(write.has_succeeded());
 }
 
+TEST_F(ClientFailoverTest, PingsLessOftenWhileThePrimaryHoldsARequest) {
+  size_t segment_count = 0;
+  network.set_send_observer([&](const StreamIdentity& stream, ByteSpan) {
+    if (&stream.destination == &primary_host) ++segment_count;
+  });
+  world.run_for(1s);
+  network.set_send_observer({});
+  EXPECT_EQ(segment_count, 4U);
+}
+
+TEST_F(ClientFailoverTest, BurstOfRoutesDefersTheLinksToNewBuddiesUntilThePrimaryFails) {
+  for (uint64_t disk = 10; disk < 20; ++disk) set_configuration(disk + 1, /*primary_disk=*/1, disk);
+  set_configuration(30, /*primary_disk=*/1, /*buddy_disk=*/3);
+  world.run_for(1s);
+  EXPECT_EQ(spare.get_accepted_count(), 0U);
+  primary.stop();
+  EXPECT_EQ(take_request(spare, 200ms).operation, Operation::kHandover);
+}
+
+TEST_F(ClientFailoverTest, OpensADeferredLinkWithinFourSeconds) {
+  for (uint64_t disk = 10; disk < 20; ++disk) set_configuration(disk + 1, /*primary_disk=*/1, disk);
+  set_configuration(30, /*primary_disk=*/1, /*buddy_disk=*/3);
+  world.run_for(4100ms);
+  EXPECT_EQ(spare.get_accepted_count(), 1U);
+}
+
 TEST_F(ClientFailoverTest, SupersedesTimedOutWrite) {
   world.run_for(5s);
   EXPECT_EQ(write.get_error_code(), ErrorCode::kTimeout);

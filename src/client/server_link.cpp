@@ -36,6 +36,7 @@ void ServerLink::remove_user(VolumeId volume) {
 }
 
 void ServerLink::send_request(const ClientRequest& request, Buffer payload, User& user) {
+  if (unanswered_requests_.empty()) ping_backoff_ = {};
   unanswered_requests_.emplace(request.request_id,
                                UnansweredRequest{&user, runtime_.get_time(), request.epoch});
   channel_->send(request, std::move(payload));
@@ -48,8 +49,12 @@ void ServerLink::cancel_request(uint64_t request_id) {
   schedule_tick_if_needed();
 }
 
+bool ServerLink::is_idle() const {
+  return monitor_.is_sample_older_than(kMinIdleTime);
+}
+
 void ServerLink::probe_server() {
-  if (monitor_.is_sample_older_than(kMinIdleTime)) send_ping();
+  if (is_idle()) send_ping();
 }
 
 void ServerLink::measure_shared_delay() {
@@ -100,7 +105,7 @@ void ServerLink::open_channel() {
 bool ServerLink::is_reconnect_due() const {
   const MonotonicTime now = runtime_.get_time();
   if (channel_ == nullptr) return now >= next_connect_time_;
-  if (!monitor_.should_reconnect()) return false;
+  if (users_.empty() || !monitor_.should_reconnect()) return false;
   return !can_keep_silent_channel() || probe_channel_ == nullptr ||
          now >= probe_channel_->get_last_receive_time() +
                     std::max(ChannelMonitor::kReconnectTimeout, get_min_timeout());
@@ -179,6 +184,7 @@ void ServerLink::handle_frame(Frame& frame) {
   if (entry == unanswered_requests_.end()) return;
   const auto [user, send_time, epoch] = entry->second;
   unanswered_requests_.erase(entry);
+  ping_backoff_ = {};
   const Duration latency = runtime_.get_time() - send_time;
   const Duration round_trip = latency - std::clamp(reply.server_time, 0ns, latency);
   shared_delay_.record_round_trip(get_disk(), round_trip);
@@ -224,6 +230,17 @@ MonotonicTime ServerLink::get_last_receive_time() const {
   return channel_ == nullptr ? MonotonicTime::min() : channel_->get_last_receive_time();
 }
 
+// In a zone outage, half of the waiting requests are at a primary that works and awaits a new
+// buddy. It would be pinged 20 times per second. The limit is the interval of the longest timeout.
+void ServerLink::send_ping() {
+  if (!unanswered_requests_.empty()) {
+    constexpr HealthEstimator::Limits kLimits = ChannelMonitor::kLimits;
+    ping_backoff_ =
+        std::clamp(2 * ping_backoff_, kLimits.min_timeout * 2 / 3, kLimits.max_timeout / 3);
+  }
+  send_padded_ping({});
+}
+
 void ServerLink::send_padded_ping(Buffer padding) {
   const ClientPing ping{monitor_.record_ping().time_since_epoch().count()};
   if (is_ready()) channel_->send(ping, std::move(padding), Priority::kUrgent);
@@ -234,7 +251,8 @@ void ServerLink::handle_health_change() {
   is_path_cut_ = false;
   probe_channel_.reset();
   const MonotonicTime wait_start_time = runtime_.get_time() - monitor_.get_detection_time();
-  if (is_unreachable() && is_ready() && wait_start_time >= get_last_receive_time() + kMinIdleTime &&
+  if (is_unreachable() && is_ready() && !users_.empty() &&
+      wait_start_time >= get_last_receive_time() + kMinIdleTime &&
       shared_delay_.try_admit_reconnect()) {
     open_probe_channel();
     probe_timer_->start(monitor_.get_detection_time() / 3);

@@ -47,6 +47,8 @@ class ServerLink final : private ChannelMonitor::Owner {
   // Discards the reply. The server may still execute the request.
   void cancel_request(uint64_t request_id);
 
+  // No ping is unanswered, and no answer is recent.
+  bool is_idle() const;
   // Pings an idle channel, which the server may have lost.
   void probe_server();
   // Pings it if SharedDelay needs the round trip of another path.
@@ -96,10 +98,13 @@ class ServerLink final : private ChannelMonitor::Owner {
   void adopt_probe_channel(const std::string& address);
   void handle_probe_timeout();
   void handle_probe_close(const Error& error);
-  void send_ping() override { send_padded_ping({}); }
+  void send_ping() override;
   void send_padded_ping(Buffer padding);
   void handle_health_change() override;
   Duration get_min_timeout() const override { return shared_delay_.get_min_timeout(); }
+  Duration get_min_ping_interval() const override {
+    return std::max(ping_backoff_, get_min_timeout() / 3);
+  }
 
   Runtime& runtime_;
   Timer& tick_timer_;
@@ -118,6 +123,7 @@ class ServerLink final : private ChannelMonitor::Owner {
   std::unique_ptr<Timer> probe_timer_;
   bool is_path_cut_ = false;
   bool has_answered_ = false;
+  Duration ping_backoff_{};  // Grows while the server echoes pings, but answers no request.
 
   ChannelMonitor monitor_;
   MonotonicTime last_use_time_;

@@ -11,6 +11,9 @@ namespace {
 // 100,000 volumes are refused at once.
 constexpr Duration kRefreshInterval = 4s;
 constexpr Duration kStallReportInterval = 1s;
+// Each is drawn from its upper half. The rest of kClientPresenceTimeout is for a reconnect.
+constexpr Duration kMaxProbeDelay = kClientPresenceTimeout / 2;
+constexpr Duration kMaxBuddyLinkDelay = 4s;
 
 bool is_usable(const ServerLink* link) {
   return link != nullptr && link->is_ready() && !link->is_unreachable();
@@ -23,7 +26,11 @@ bool is_blocked(const ServerLink* link) {
 }  // namespace
 
 VolumeRoute::VolumeRoute(ClientContext& context, VolumeId volume, ServerLink::User& user)
-    : context_(context), volume_(volume), user_(user) {
+    : context_(context),
+      volume_(volume),
+      user_(user),
+      probe_timer_(context.runtime.create_timer([this] { primary_->probe_server(); })),
+      buddy_timer_(context.runtime.create_timer([this] { acquire_buddy_link(); })) {
   context_.directory->subscribe(volume_);
 }
 
@@ -38,24 +45,40 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   if (epoch == epoch_ && primary != primary_->get_disk()) return;
   if (primary == DiskId{}) return;
   // The leader repeats a route after a takeover, and while the primary misses a writer.
-  if (epoch == epoch_ && buddy_ != nullptr && buddy == buddy_->get_disk())
-    return primary_->probe_server();
+  if (epoch == epoch_ && buddy == buddy_disk_) return schedule_primary_probe();
   release_links();
-  epoch_ = epoch;
+  const bool is_first_route = std::exchange(epoch_, epoch) == Epoch{};
   next_handover_time_ = {};
   primary_ = acquire_link(primary);
-  // A primary without a channel from this client would count it as absent.
-  primary_->probe_server();
-  buddy_ = buddy == DiskId{} || buddy == primary ? nullptr : acquire_link(buddy);
+  schedule_primary_probe();
+  buddy_disk_ = buddy == primary ? DiskId{} : buddy;
+  if (buddy_disk_ == DiskId{}) return;
+  if (is_first_route || context_.links.contains(buddy) || context_.try_admit_idle_traffic())
+    return acquire_buddy_link();
+  buddy_timer_->start(add_jitter(context_.runtime, kMaxBuddyLinkDelay));
 }
 
 void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
-  const ServerLink* other_member = primary == primary_->get_disk() ? buddy_ : primary_;
-  update(epoch, primary, other_member == nullptr ? DiskId{} : other_member->get_disk());
+  update(epoch, primary, primary == primary_->get_disk() ? buddy_disk_ : primary_->get_disk());
+}
+
+// A primary without a channel from this client would count it as absent.
+void VolumeRoute::schedule_primary_probe() {
+  if (!primary_->is_idle()) return;
+  if (context_.try_admit_idle_traffic()) return primary_->probe_server();
+  if (!probe_timer_->is_started())
+    probe_timer_->start(add_jitter(context_.runtime, kMaxProbeDelay));
+}
+
+void VolumeRoute::acquire_buddy_link() {
+  buddy_timer_->stop();
+  buddy_ = acquire_link(buddy_disk_);
 }
 
 void VolumeRoute::request_handover(bool is_refusing, Duration request_age, bool has_views) {
   const MonotonicTime now = context_.runtime.get_time();
+  if (buddy_timer_->is_started() && (is_refusing || primary_->get_health() != Health::kHealthy))
+    acquire_buddy_link();
   // An operator's command has no view, and its host need not reach the servers.
   if (request_age >= kMaxDetectionTime && has_views) report_unreachable_members(now);
   ClientRequest request{.volume = volume_,
@@ -133,9 +156,10 @@ void VolumeRoute::refresh(MonotonicTime now) {
 
 void VolumeRoute::release_links() {
   if (primary_ != nullptr) primary_->remove_user(volume_);
+  buddy_timer_->stop();
   if (buddy_ == nullptr) return;
   buddy_->cancel_request(handover_request_id_);
-  buddy_->remove_user(volume_);
+  std::exchange(buddy_, nullptr)->remove_user(volume_);
 }
 
 ServerLink* VolumeRoute::acquire_link(DiskId disk) {

@@ -6,6 +6,10 @@ namespace buddy {
 
 // The newest known configuration of one volume, its subscription, and the links to both members.
 // The buddy's link is open so that a failover needs no handshake. The epoch never decreases.
+//
+// A zone outage changes thousands of routes at once, and the packets for their idle links would
+// delay the waiting requests. So beyond a small budget, the ping of a primary and the handshake
+// with a new buddy are spread over the following seconds.
 class VolumeRoute {
  public:
   VolumeRoute(ClientContext& context, VolumeId volume, ServerLink::User& user);
@@ -42,6 +46,8 @@ class VolumeRoute {
   bool is_timeout_premature(MonotonicTime now) const;
   // For an overdue request. Tells the leader if both links are blocked, since no member can.
   void report_unreachable_members(MonotonicTime now);
+  void schedule_primary_probe();
+  void acquire_buddy_link();
   void release_links();
   ServerLink* acquire_link(DiskId disk);
 
@@ -50,7 +56,10 @@ class VolumeRoute {
   ServerLink::User& user_;
   Epoch epoch_{};
   ServerLink* primary_ = nullptr;
-  ServerLink* buddy_ = nullptr;
+  ServerLink* buddy_ = nullptr;  // Null also while buddy_timer_ runs.
+  DiskId buddy_disk_{};
+  std::unique_ptr<Timer> probe_timer_;
+  std::unique_ptr<Timer> buddy_timer_;
   uint64_t handover_request_id_ = 0;
   bool is_cut_reported_ = false;
   MonotonicTime next_handover_time_{};

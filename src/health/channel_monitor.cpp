@@ -177,15 +177,16 @@ void ChannelMonitor::handle_timer() {
   const Duration pause = std::max(now - std::exchange(timer_deadline_, MonotonicTime::max()), 0ns);
   const bool was_in_grace_period = std::exchange(is_in_grace_period_, false);
   estimator_.record_delay(pause, now);
-  const Duration min_timeout = owner_.get_min_timeout();
   if (!unanswered_ping_time_) {
     if (now < get_next_ping_time()) return start_timer(now);
     const MonotonicTime start_time = wait_start_time_.value_or(last_ping_time_);
-    if (try_postpone(std::max(start_time, last_ping_time_) + min_timeout / 3)) return;
+    if (try_postpone(std::max(start_time, last_ping_time_) + owner_.get_min_ping_interval()))
+      return;
     owner_.send_ping();
   } else if (now >= get_overdue_time(*unanswered_ping_time_)) {
     const MonotonicTime ping_time = *unanswered_ping_time_;
     const MonotonicTime start_time = std::min(ping_time, get_silence_start_time(ping_time));
+    const Duration min_timeout = owner_.get_min_timeout();
     if (try_postpone(std::max(start_time + min_timeout, ping_time + min_timeout * 2 / 3))) return;
     if (was_in_grace_period || is_bug_seeded("own_pause_counts_as_silence")) {
       estimator_.record_timeout();

@@ -24,8 +24,10 @@ class ChannelMonitor {
     virtual void send_ping() = 0;
     virtual void handle_health_change() = 0;
     // For how long the owner's own delay explains a wait on any of its paths. It may change at any
-    // time. It postpones pings, timeouts and reconnects, and a shorter round trip is not late.
+    // time. It postpones timeouts and reconnects, and a shorter round trip is not late.
     virtual Duration get_min_timeout() const { return 0s; }
+    // From the start of a wait, or from a ping, until the next ping. It may change at any time.
+    virtual Duration get_min_ping_interval() const { return 0s; }
 
    protected:
     ~Owner() = default;

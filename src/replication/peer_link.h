@@ -25,6 +25,10 @@ class PeerLink {
   virtual Health get_health() const = 0;
   // Of the link alone.
   virtual bool is_reachable() const = 0;
+  // It is unreachable, and since its last frame most controllers have found its zone silent.
+  virtual bool is_zone_lost() const = 0;
+  // One controller has found that zone silent, and until then the others may be about to.
+  virtual MonotonicTime get_zone_notice_deadline() const = 0;
   // See ChannelMonitor::get_detection_time.
   virtual Duration get_detection_time() const = 0;
   virtual bool is_lagging() const = 0;

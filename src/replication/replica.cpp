@@ -470,10 +470,15 @@ PairReport Replica::make_report() const {
 }
 
 MonotonicTime Replica::delay_report(const PairReport& report, Demand demand) {
-  // A restarted member may pair only with its partner.
+  // A restarted member may pair only with its partner. A partner in a lost zone can get no grant,
+  // whichever member the holder reaches.
   const bool may_drop_complete_partner = partner_link_ && !partner_link_->is_reachable() &&
+                                         !partner_link_->is_zone_lost() &&
                                          view_.is_primary_complete && view_.is_buddy_complete &&
                                          !view_.is_partner_lost && !is_restarted_;
+  if (may_drop_complete_partner &&
+      host_.get_runtime().get_time() < partner_link_->get_zone_notice_deadline())
+    return partner_link_->get_zone_notice_deadline();
   const auto* primary = find_role<Primary>();
   holder_priority_.set_slow_pair(
       (primary != nullptr && primary->has_backlog()) ||

@@ -36,6 +36,7 @@ class LeaderFollower final : public ControllerConnection {
   bool has_session() const override { return session_ != nullptr; }
   uint64_t get_term() const override { return term_; }
   uint64_t get_log_index() const override { return log_index_; }
+  size_t get_sender_index() const override { return sender_index_; }
   CellId get_cell() const override { return cell_; }
   uint32_t get_cell_count() const override { return cell_count_; }
   MonotonicTime get_last_receive_time() const override {
@@ -140,6 +141,7 @@ class LeaderFollower final : public ControllerConnection {
   void handle_frame(Link& link, Frame& frame) {
     const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may destroy this object.
     if (frame.type != FrameType::kLeadership) {
+      sender_index_ = &link - links_.data();
       if (session_ == &link) return handlers->on_frame(frame);
       if (handlers->on_standby_frame) handlers->on_standby_frame(frame);
       return;
@@ -191,6 +193,7 @@ class LeaderFollower final : public ControllerConnection {
   const std::shared_ptr<Handlers> handlers_;
   std::vector<Link> links_;  // Never resized.
   Link* session_ = nullptr;
+  size_t sender_index_ = 0;
   uint64_t term_ = 0;
   uint64_t log_index_ = 0;
   CellId cell_{};

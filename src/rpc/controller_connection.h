@@ -44,6 +44,8 @@ class ControllerConnection {
   virtual uint32_t get_cell_count() const = 0;
   // Of the current session, or MonotonicTime::min() without one.
   virtual MonotonicTime get_last_receive_time() const = 0;
+  // During a handler of a frame: the index of its sender among the addresses.
+  virtual size_t get_sender_index() const = 0;
   // Why there is no session, for error messages.
   virtual Error get_last_error() const = 0;
   // Discards the message if there is no session.

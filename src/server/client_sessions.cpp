@@ -75,6 +75,7 @@ class ClientSessions::Session final : public Connection::Handler {
           has_sent_probe_) {
         padded_ping_time_ = large_frame_time_;
         notify_waiters(padded_ping_waiters_);
+        frame.payload = {};  // The probe has tested the echo's direction.
       }
       notify_waiters(large_frame_waiters_);
     }

@@ -139,7 +139,7 @@ void ControlSession::handle_frame(const Frame& frame) {
   if (message.has_settings()) enable_cluster_version(message.settings().cluster_version());
   batch_timer_.handle_message(message);
   for (const uint64_t disk : message.silent_zone_disks())
-    handlers_.on_silent_zone_disk(DiskId{disk});
+    handlers_.on_silent_zone_disk(DiskId{disk}, connection_->get_sender_index());
   handlers_.on_message(message);
 }
 
@@ -147,7 +147,7 @@ void ControlSession::handle_standby_frame(const Frame& frame) {
   proto::ControllerMessage message;
   if (frame.type != FrameType::kControllerMessage || !frame.decode_message(message)) return;
   for (const uint64_t disk : message.silent_zone_disks())
-    handlers_.on_silent_zone_disk(DiskId{disk});
+    handlers_.on_silent_zone_disk(DiskId{disk}, connection_->get_sender_index());
 }
 
 void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {

@@ -24,7 +24,7 @@ class ControlSession {
     std::function<void()> on_session_started;
     std::function<void(const proto::ControllerMessage&)> on_message;
     // Any controller has found the zone of this peer silent.
-    std::function<void(DiskId)> on_silent_zone_disk;
+    std::function<void(DiskId, size_t controller_index)> on_silent_zone_disk;
     std::function<void(StoreDisposal, const std::string& reason)> on_rejected;
     // Adds the server's state to a heartbeat, and to a batch that is about to leave.
     std::function<void(proto::Heartbeat&)> complete_heartbeat;

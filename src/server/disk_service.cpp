@@ -168,6 +168,7 @@ LinkContext DiskService::make_link_context() {
           .credential = options_.credential,
           .disk = store_.get_disk_id(),
           .address = options_.address,
+          .controller_count = options_.controller_addresses.size(),
           .unreserved_window_bytes =
               store_.get_space_usage().capacity_bytes / 100 * kUnreservedWindowPercent,
           .on_frame =
@@ -235,7 +236,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   return {.on_session_started = on_session_started,
           .on_message = [this](const auto& message) { handle_controller_message(message); },
-          .on_silent_zone_disk = [this](DiskId disk) { links_.suspect_peer(disk); },
+          .on_silent_zone_disk = std::bind_front(&LinkTable::suspect_peer, &links_),
           .on_rejected = std::bind_front(&DiskService::reject_store, this),
           .complete_heartbeat = complete_heartbeat,
           .complete_batch = complete_batch,

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdlePingInterval = 500ms;
+// The controllers check for a silent zone at different times, and with adaptive timeouts.
+constexpr Duration kZoneNoticeTimeout = 100ms;
 
 // The higher disk waits longer, so that the two sides' pings do not cross.
 Duration get_idle_interval(DiskId disk, DiskId peer) {
@@ -139,9 +141,18 @@ std::optional<LinkSample> Link::take_sample() const {
   return LinkSample{peer_, session_start_time_, monitor_.get_round_trip(), *segments};
 }
 
-void Link::suspect_peer() {
+void Link::suspect_peer(size_t controller_index) {
   probe_peer(0s);
   monitor_.record_suspicion();
+  const bool was_zone_lost = is_zone_lost();
+  if (suspecting_controllers_.empty())
+    zone_notice_deadline_ = context_.runtime.get_time() + kZoneNoticeTimeout;
+  suspecting_controllers_.insert(controller_index);
+  if (is_zone_lost() != was_zone_lost) context_.on_change(peer_);
+}
+
+bool Link::is_zone_lost() const {
+  return !is_reachable() && 2 * suspecting_controllers_.size() > context_.controller_count;
 }
 
 void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
@@ -195,6 +206,7 @@ void Link::handle_ready(Connection& connection) {
 }
 
 void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
+  suspecting_controllers_.clear();
   bool is_valid = false;
   if (session_ == 0) {
     PeerHello hello;

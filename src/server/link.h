@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,7 @@ struct LinkContext {
   Credential credential;
   DiskId disk{};
   std::string address;
+  size_t controller_count = 0;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   SpaceShortage space_shortage = SpaceShortage::kNone;
   // The sum of the limits that the peers get for their UnreservedWindow, in equal parts.
@@ -52,6 +54,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   uint64_t get_session() const override { return session_; }
   Health get_health() const override;
   bool is_reachable() const override { return monitor_.get_health() != Health::kUnreachable; }
+  bool is_zone_lost() const override;
+  MonotonicTime get_zone_notice_deadline() const override { return zone_notice_deadline_; }
   Duration get_detection_time() const override { return monitor_.get_detection_time(); }
   uint64_t get_block_progress_count() const override { return block_progress_count_; }
   void record_block_progress() override { ++block_progress_count_; }
@@ -85,8 +89,9 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void send_test_ping() { send_with_ping({}, kBlockBytes); }
   // Empty without a session.
   std::optional<LinkSample> take_sample() const;
-  // Sends a ping, and calls ChannelMonitor::record_suspicion.
-  void suspect_peer();
+  // That controller has found the peer's zone silent. Sends a ping, and calls
+  // ChannelMonitor::record_suspicion.
+  void suspect_peer(size_t controller_index);
   // Discards the message without a session.
   void send_message(FrameType type, const google::protobuf::MessageLite& message) {
     if (session_ != 0) connection_->get_channel().send_message(type, message);
@@ -134,6 +139,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   std::vector<Watermark> watermarks_;
 
   ChannelMonitor monitor_;
+  std::set<size_t> suspecting_controllers_;  // Since the last frame.
+  MonotonicTime zone_notice_deadline_ = MonotonicTime::min();
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
   SpaceShortage peer_space_shortage_ = SpaceShortage::kNone;
   UnreservedWindow unreserved_window_{context_.runtime};

@@ -80,8 +80,9 @@ void LinkTable::probe_peer(DiskId peer) {
   if (const auto link = links_.find(peer); link != links_.end()) link->second->probe_peer(0s);
 }
 
-void LinkTable::suspect_peer(DiskId peer) {
-  if (const auto link = links_.find(peer); link != links_.end()) link->second->suspect_peer();
+void LinkTable::suspect_peer(DiskId peer, size_t controller_index) {
+  if (const auto link = links_.find(peer); link != links_.end())
+    link->second->suspect_peer(controller_index);
 }
 
 DiskId LinkTable::send_test_ping(DiskId previous_peer) {

@@ -25,7 +25,7 @@ class LinkTable {
   }
   // Does nothing without a link to `peer`.
   void probe_peer(DiskId peer);
-  void suspect_peer(DiskId peer);
+  void suspect_peer(DiskId peer, size_t controller_index);
   // Returns the peer that follows `previous_peer` in a cycle, and pings it if it is reachable.
   DiskId send_test_ping(DiskId previous_peer);
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);

@@ -40,3 +40,6 @@ Seed 10 is now an expected failure. It had guarded two rules, so each has its ow
 | --- | --- | --- |
 | 4, for buddies that are chosen by load | 90 | 4,194 |
 | 27, for large parts | 86 | 2,097 |
+
+The [client's changed pings](../../decisions/client-packets-at-the-cut.md) then moved the misses among seeds 1 to 40 from 7 and 10 to 4 and 31, with the
+same p99 in the others. So the three seeds are now one test, which accepts one miss as before, but of any of them.

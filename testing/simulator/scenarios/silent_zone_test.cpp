@@ -56,6 +56,39 @@ TEST_F(SilentZoneTest, MemberReportsItsLinkBeforeTheLeaderIsReplaced) {
   }
 }
 
+TEST_F(SilentZoneTest, FailoverSendsTheHolderNoProbe) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    ClusterOptions options = make_options(900, /*server_count=*/36);
+    options.seed = seed;
+    start_cluster(options);
+    cluster->run_for(3s + 41ms * seed);
+    const SimulatedServer& member = seed % 2 == 0 ? *old_primary : *old_buddy;
+    size_t probe_count = 0;
+    cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+      if (frame.type == PresenceProbe::kType && &frame.stream.source != &member.get_host())
+        ++probe_count;
+    });
+    if (seed % 4 < 2) cluster->find_leader()->get_host().pause();
+    for (SimulatedServer* server : list_zone_servers(member)) cluster->isolate_process(*server);
+    EXPECT_TRUE(cluster->run_until([&] { return !is_member(member); }, 2s)) << "seed=" << seed;
+    EXPECT_EQ(probe_count, 0U) << "seed=" << seed;
+  }
+}
+
+// The leader's partner would get the grant at once, and leave the holder without a primary.
+TEST_F(SilentZoneTest, ZoneThatOnlyTheLeaderFindsSilentKeepsItsHolder) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    start_cluster_after_delays(seed);
+    for (const SimulatedServer* server : list_zone_servers(*old_primary)) {
+      partition_processes(*server, *cluster->find_leader());
+      partition_processes(*server, *old_buddy);
+    }
+    partition_processes(*old_buddy, get_client());
+    cluster->run_for(2s);
+    EXPECT_TRUE(is_member(*old_primary)) << "seed=" << seed;
+  }
+}
+
 // LeaderWatchdog needs 100 ms to find etcd's leader silent, and should not wait any longer.
 TEST_F(SilentZoneTest, LogIsUrgentWithin125MillisecondsButNotForOneServer) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
