@@ -1,6 +1,7 @@
 // Builds the command line from the registered commands, and runs the selected one.
 
 #include <fcntl.h>
+#include <sanitizer/asan_interface.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 
 #include "command_line/command.h"
 #include "command_line/output.h"
+#include "common/recycling_allocator.h"
 #include "common/suggestion.h"
 #include "common/version.h"
 
@@ -193,3 +195,20 @@ int main(int argument_count, char** arguments) {
     return EXIT_FAILURE;
   }
 }
+
+// The programs recycle all their small blocks. The client library leaves these functions to its
+// application, and a sanitizer has its own, which also check the size of each deletion.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__) && \
+    !__has_feature(address_sanitizer)
+void* operator new(size_t size_bytes) {
+  return buddy::allocate_recycled(size_bytes);
+}
+
+void operator delete(void* address, size_t size_bytes) noexcept {
+  buddy::free_recycled(address, size_bytes);
+}
+
+void operator delete(void* address) noexcept {
+  std::free(address);
+}
+#endif

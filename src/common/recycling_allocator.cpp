@@ -3,6 +3,7 @@
 #include <sanitizer/asan_interface.h>
 
 #include <array>
+#include <cstdlib>
 #include <new>
 #include <utility>
 
@@ -11,15 +12,31 @@
 namespace buddy {
 namespace {
 
-constexpr size_t kClassBytes = 64;
+// The classes are the block sizes of glibc's malloc, so rounding up to them wastes nothing.
+constexpr size_t kClassBytes = 16;
+constexpr size_t kSmallestClassBytes = 8;
 #if defined(__SANITIZE_ADDRESS__) || __has_feature(address_sanitizer)
 // The sanitizer must see every allocation with its exact size.
-constexpr size_t kClassCount = 1;
+constexpr size_t kMaxRecycledBytes = 0;
 #else
-// Up to an aligned block with its padding.
-constexpr size_t kClassCount = 2 * kBlockBytes / kClassBytes + 2;
+// Three aligned blocks with their padding, which hold the batch of a lone write.
+constexpr size_t kMaxRecycledBytes = 4 * kBlockBytes + 64;
 #endif
 constexpr size_t kMaxCachedBytes = 4 * kMiB;
+
+constexpr size_t get_size_class(size_t size_bytes) {
+  return (size_bytes + kClassBytes - 1 - kSmallestClassBytes) / kClassBytes;
+}
+
+constexpr size_t get_class_bytes(size_t size_class) {
+  return kSmallestClassBytes + size_class * kClassBytes;
+}
+
+void* allocate_from_heap(size_t size_bytes) {
+  void* address = std::malloc(size_bytes);
+  if (address == nullptr) throw std::bad_alloc();
+  return address;
+}
 
 struct FreeBlock {
   FreeBlock* next;
@@ -29,54 +46,63 @@ class BlockCache {
  public:
   void disable_caching() {
     free_all_blocks();
-    max_cached_bytes_ = 0;
+    state_ = State::kDisabled;
   }
 
   void* allocate_block(size_t size_class) {
     FreeBlock*& first = free_lists_[size_class];
-    if (first == nullptr) return operator new(size_class* kClassBytes);
-    cached_bytes_ -= size_class * kClassBytes;
+    if (first == nullptr) return allocate_from_heap(get_class_bytes(size_class));
+    cached_bytes_ -= get_class_bytes(size_class);
     return std::exchange(first, first->next);
   }
 
   void free_block(void* address, size_t size_class) {
+    if (state_ == State::kDisabled) return std::free(address);
+    if (state_ == State::kUnused) enable_caching();
     free_lists_[size_class] = new (address) FreeBlock{free_lists_[size_class]};
-    cached_bytes_ += size_class * kClassBytes;
+    cached_bytes_ += get_class_bytes(size_class);
     // This also returns the sizes that are no longer used.
-    if (cached_bytes_ > max_cached_bytes_) free_all_blocks();
+    if (cached_bytes_ > kMaxCachedBytes) free_all_blocks();
   }
 
  private:
+  enum class State { kUnused, kEnabled, kDisabled };
+
+  void enable_caching();
+
   void free_all_blocks() {
     for (FreeBlock*& first : free_lists_) {
-      while (first != nullptr) operator delete(std::exchange(first, first->next));
+      while (first != nullptr) std::free(std::exchange(first, first->next));
     }
     cached_bytes_ = 0;
   }
 
-  std::array<FreeBlock*, kClassCount> free_lists_{};
+  State state_ = State::kUnused;
   size_t cached_bytes_ = 0;
-  size_t max_cached_bytes_ = kMaxCachedBytes;
+  std::array<FreeBlock*, get_size_class(kMaxRecycledBytes) + 1> free_lists_{};
 };
 
 // It has no destructor, because those of other objects may still allocate and free.
 constinit thread_local BlockCache cache;
 
-struct ThreadExitHandler {
-  ~ThreadExitHandler() { cache.disable_caching(); }
-};
+void BlockCache::enable_caching() {
+  struct ThreadExitHandler {
+    ~ThreadExitHandler() { cache.disable_caching(); }
+  };
+  thread_local const ThreadExitHandler exit_handler;
+  state_ = State::kEnabled;
+}
 
 }  // namespace
 
 void* allocate_recycled(size_t size_bytes) {
-  const size_t size_class = size_bytes / kClassBytes + 1;
-  return size_class < kClassCount ? cache.allocate_block(size_class) : operator new(size_bytes);
+  return size_bytes < kMaxRecycledBytes ? cache.allocate_block(get_size_class(size_bytes))
+                                        : allocate_from_heap(size_bytes);
 }
 
 void free_recycled(void* address, size_t size_bytes) noexcept {
-  thread_local const ThreadExitHandler exit_handler;
-  const size_t size_class = size_bytes / kClassBytes + 1;
-  size_class < kClassCount ? cache.free_block(address, size_class) : operator delete(address);
+  if (size_bytes >= kMaxRecycledBytes || address == nullptr) return std::free(address);
+  cache.free_block(address, get_size_class(size_bytes));
 }
 
 }  // namespace buddy

@@ -7,7 +7,7 @@
 
 namespace buddy {
 
-// Aligned like the result of operator new.
+// Aligned like the result of operator new. The block comes from malloc, so free accepts it too.
 void* allocate_recycled(size_t size_bytes);
 // `size_bytes` is that of the allocation, which any thread may have made.
 void free_recycled(void* address, size_t size_bytes) noexcept;
