@@ -72,8 +72,12 @@ class RowReader {
   size_t find_group(uint64_t block) const {
     const auto rows = std::views::iota(size_t{0}, size());
     const auto get_first_block = [this](size_t row) { return get_field(row, kFirstBlock); };
-    size_t row = std::ranges::upper_bound(rows, block, {}, get_first_block) - rows.begin();
-    if (row > 0) --row;
+    // In a page with one record per block, this avoids the search's cache misses.
+    size_t row = block - header_.bases[kFirstBlock];
+    if (row >= size() || get_first_block(row) != block) {
+      row = std::ranges::upper_bound(rows, block, {}, get_first_block) - rows.begin();
+      if (row > 0) --row;
+    }
     while (row > 0 && get_first_block(row - 1) == get_first_block(row)) --row;
     return row;
   }
