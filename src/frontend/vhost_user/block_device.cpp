@@ -7,8 +7,10 @@
 namespace buddy::vhost_user {
 namespace {
 
-// One guest delays the loop's other work by at most this much at a time.
-constexpr size_t kMaxBatchRequestCount = 128;
+// After this many requests the loop sends them, so that the primary works while it takes the next.
+constexpr size_t kMaxBatchRequestCount = 16;
+// A zero delay would run again before the loop sends.
+constexpr Duration kBatchDelay = 1ns;
 // Of the submitted and held requests together. It bounds the cost of the conflict checks.
 constexpr size_t kMaxRequestCount = 2048;
 constexpr Duration kMinReopenDelay = 10ms;
@@ -141,7 +143,7 @@ void BlockDevice::serve_queues() {
     submit_request(std::move(*next_request_));
     next_request_.reset();
   }
-  schedule_service();
+  service_timer_->start(kBatchDelay);
 }
 
 bool BlockDevice::take_request() {
