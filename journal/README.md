@@ -76,6 +76,7 @@ describes the present.
 - [Rare schedules](decisions/rare-stalls.md)
 - [The read barrier](decisions/read-barrier.md)
 - [Reads without a lease](decisions/read-confirmation.md)
+- [The read path, and deep queues through vhost-user-blk](decisions/read-path.md)
 - [Finding the re-copy rate](decisions/recopy-feedback.md)
 - [Budgets, feedback and partners](decisions/recovery-budgets.md)
 - [Waiting, replay or a full copy](decisions/recovery-policies.md)

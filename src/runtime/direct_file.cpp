@@ -84,8 +84,12 @@ class Request : public std::enable_shared_from_this<Request> {
   }
 
   void start() {
-    file_->ring.start(operation_, shared_from_this(),
-                      [this](io_uring_sqe* entry) { prepare_entry(entry); });
+    const auto prepare = [this](io_uring_sqe* entry) { prepare_entry(entry); };
+    if (parameters_.action == Action::kRead) {
+      file_->ring.start_read(operation_, shared_from_this(), prepare);
+    } else {
+      file_->ring.start(operation_, shared_from_this(), prepare);
+    }
   }
 
  private:
@@ -165,7 +169,10 @@ class DirectFile final : public File {
   // Queued requests name the descriptor by number, so they are submitted before it can be reused.
   // The kernel then holds the file and its lock until they finish.
   ~DirectFile() override {
-    while (state_->ring.has_queued_requests()) state_->ring.submit();
+    while (state_->ring.has_queued_requests()) {
+      state_->ring.submit();
+      std::this_thread::yield();
+    }
     state_->descriptor = FileDescriptor();
   }
 

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include <gmock/gmock.h>
@@ -288,6 +289,53 @@ TEST_F(EventLoopTest, FileReadsWrittenBytesAndZeroElsewhere) {
   const Buffer expected = Buffer::allocate_zeroed(actual.size());
   std::ranges::copy(data.span().subspan(kBlockBytes), expected.data() + 2 * kBlockBytes);
   EXPECT_TRUE(std::ranges::equal(actual.span(), expected.span()));
+}
+
+// Bursts of this size move the reads to a ReadThread, and exceed its queue.
+constexpr size_t kBurstReadCount = 3000;
+
+TEST_F(EventLoopTest, FileCompletesABurstOfReadsWithoutAnotherEvent) {
+  constexpr size_t kBlockCount = 61;
+  const auto file = loop_->open_file(get_path("store")).value();
+  const Buffer data = Buffer::allocate_aligned(kBlockCount * kBlockBytes);
+  loop_->generate_secret(data.span());
+  ASSERT_TRUE(await_file([&](auto done) { file->write(0, {data}, true, done); }));
+  const auto timeout = loop_->create_timer([&] { loop_->stop(); });
+  // The single reads find the loop asleep, and at first the rate still counts as high.
+  for (const size_t read_count : {kBurstReadCount, size_t{1}, size_t{1}, kBurstReadCount}) {
+    size_t completed_count = 0;
+    for (size_t index = 0; index < read_count; ++index) {
+      const Buffer expected = data.slice(index % kBlockCount * kBlockBytes, kBlockBytes);
+      const Buffer actual = Buffer::allocate_aligned(kBlockBytes);
+      file->read(expected.data() - data.data(), actual, [&, expected, actual](Result<> result) {
+        EXPECT_TRUE(result && std::ranges::equal(actual.span(), expected.span()));
+        if (++completed_count == read_count) loop_->stop();
+      });
+    }
+    timeout->start(60s);
+    loop_->run();
+    ASSERT_TRUE(timeout->is_started());
+    ASSERT_EQ(completed_count, read_count);
+  }
+}
+
+// The second file gets the first one's descriptor, and the loop is destroyed with reads in flight.
+TEST_F(EventLoopTest, BurstOfReadsOutlivesItsFileAndItsLoop) {
+  std::ofstream(get_path("first")) << std::string(kBlockBytes, 'a');
+  std::ofstream(get_path("second")) << std::string(kBlockBytes, 'b');
+  std::vector<Buffer> destinations;
+  std::thread([&] {
+    const auto loop = create_event_loop().value();
+    auto file = loop->open_file(get_path("first")).value();
+    while (destinations.size() < kBurstReadCount) {
+      destinations.push_back(Buffer::allocate_aligned(kBlockBytes));
+      destinations.back().data()[0] = {};
+      file->read(0, destinations.back(), [](const Result<>&) { FAIL(); });
+    }
+    file.reset();
+    file = loop->open_file(get_path("second")).value();
+  }).join();
+  for (const Buffer& destination : destinations) ASSERT_NE(destination.data()[0], std::byte{'b'});
 }
 
 TEST_F(EventLoopTest, FileIsLockedUntilDestroyedAndThenCallsNothing) {

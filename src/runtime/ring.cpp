@@ -1,9 +1,14 @@
 #include "runtime/ring.h"
 
+#include <poll.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "common/check.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/read_thread.h"
+#include "runtime/timer_queue.h"
 
 namespace buddy {
 namespace {
@@ -17,6 +22,14 @@ constexpr unsigned kCompletionEntryCount = 512;
 constexpr unsigned kBufferCount = 32;
 constexpr size_t kBufferBytes = 32 * kKiB;
 constexpr int kBufferGroup = 0;
+
+// From 50,000 reads per second on, their submission takes a fifth of the loop's time. Below that,
+// the wake-ups of a second thread cost more than it saves.
+constexpr unsigned kReadsPerSample = 256;
+constexpr Duration kMaxHighRateSampleDuration = kReadsPerSample * 20us;
+// The replies to these leave before the next are handled. Otherwise all requests of a deep queue
+// travel as one group, and the client, the loop and the disk wait for each other in turn.
+constexpr unsigned kMaxReadCompletionsPerIteration = 32;
 
 // From Linux 6.15. Without the flag, an idle loop counts as waiting for disk I/O.
 constexpr unsigned kFeatureNoIoWait = 1U << 17;
@@ -35,13 +48,15 @@ tl::unexpected<Error> make_setup_error(int error_number) {
                     describe_errno(error_number), advice);
 }
 
+}  // namespace
+
 void check_enter_result(int result) {
   if (result >= 0 || result == -EINTR || result == -ETIME) return;
   if (result == -EAGAIN || result == -EBUSY) return;  // The requests stay queued.
   fail_check(__FILE__, __LINE__, "io_uring_enter: " + describe_errno(-result));
 }
 
-}  // namespace
+Ring::Ring() = default;
 
 Result<std::unique_ptr<Ring>> Ring::create() {
   io_uring_params parameters{};
@@ -70,6 +85,10 @@ Result<std::unique_ptr<Ring>> Ring::create() {
 
 Ring::~Ring() {
   is_closing_ = true;
+  while (read_thread_ != nullptr && read_thread_->has_requests_in_flight()) {
+    read_thread_->wait_for_completion();
+    handle_completions();
+  }
   io_uring_sqe* entry = get_entry();
   io_uring_prep_cancel(entry, nullptr, IORING_ASYNC_CANCEL_ANY);
   io_uring_sqe_set_data(entry, nullptr);
@@ -114,11 +133,13 @@ void Ring::cancel(RingOperation& operation) {
 }
 
 void Ring::submit() {
+  if (read_thread_ != nullptr) read_thread_->submit();
   nonblocking_send_count_ = 0;
   check_enter_result(io_uring_submit_and_get_events(&ring_));
 }
 
 void Ring::submit_and_wait(std::optional<Duration> timeout) {
+  if (read_thread_ != nullptr && read_thread_->has_requests_in_flight()) watch_read_thread();
   __kernel_timespec interval{};
   if (timeout) interval = {.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
   io_uring_getevents_arg arguments{.ts = timeout ? reinterpret_cast<uintptr_t>(&interval) : 0};
@@ -136,31 +157,46 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
 void Ring::handle_completions() {
   for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) {
     const io_uring_cqe& entry = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
-    auto* operation = static_cast<RingOperation*>(io_uring_cqe_get_data(&entry));
-    Completion completion{.result = entry.res};
-    const unsigned flags = entry.flags;
+    const io_uring_cqe copy{.user_data = entry.user_data, .res = entry.res, .flags = entry.flags};
     io_uring_cq_advance(&ring_, 1);
-    if (operation == nullptr) continue;
-
-    std::shared_ptr<void> owner;
-    if ((flags & IORING_CQE_F_MORE) == 0) {
-      owner = std::move(operation->owner_);
-      --in_flight_count_;
-    }
-    const bool has_buffer = (flags & IORING_CQE_F_BUFFER) != 0;
-    const unsigned buffer_index = flags >> IORING_CQE_BUFFER_SHIFT;
-    if (has_buffer && completion.result > 0) {
-      completion.received = get_buffer(buffer_index).first(completion.result);
-    }
-    if (!is_closing_) operation->handler_(completion);
-    if (has_buffer) provide_buffer(buffer_index);
+    handle_completion(copy);
   }
+  if (read_thread_ == nullptr) return;
+  for (unsigned count =
+           std::min(read_thread_->count_completions(), kMaxReadCompletionsPerIteration);
+       count > 0; --count) {
+    handle_completion(read_thread_->take_completion());
+  }
+}
+
+void Ring::handle_completion(const io_uring_cqe& entry) {
+  auto* operation = static_cast<RingOperation*>(io_uring_cqe_get_data(&entry));
+  if (operation == nullptr) return;
+  std::shared_ptr<void> owner;
+  if ((entry.flags & IORING_CQE_F_MORE) == 0) {
+    owner = std::move(operation->owner_);
+    --in_flight_count_;
+  }
+  Completion completion{.result = entry.res};
+  const bool has_buffer = (entry.flags & IORING_CQE_F_BUFFER) != 0;
+  const unsigned buffer_index = entry.flags >> IORING_CQE_BUFFER_SHIFT;
+  if (has_buffer && completion.result > 0) {
+    completion.received = get_buffer(buffer_index).first(completion.result);
+  }
+  if (!is_closing_) operation->handler_(completion);
+  if (has_buffer) provide_buffer(buffer_index);
+}
+
+bool Ring::has_queued_requests() const {
+  return io_uring_sq_ready(&ring_) != 0 ||
+         (read_thread_ != nullptr && read_thread_->has_queued_requests());
 }
 
 bool Ring::has_pending_completions() const {
   return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) !=
              0 ||
-         io_uring_cq_ready(&ring_) != 0;
+         io_uring_cq_ready(&ring_) != 0 ||
+         (read_thread_ != nullptr && read_thread_->count_completions() != 0);
 }
 
 std::span<std::byte> Ring::get_spare_buffer() const {
@@ -177,6 +213,32 @@ void Ring::reserve_entries(unsigned count) {
 io_uring_sqe* Ring::get_entry() {
   reserve_entries(1);
   return io_uring_get_sqe(&ring_);
+}
+
+io_uring_sqe* Ring::get_read_entry() {
+  measure_read_rate();
+  io_uring_sqe* entry =
+      is_read_rate_high_ && read_thread_ != nullptr ? read_thread_->try_get_entry() : nullptr;
+  return entry != nullptr ? entry : get_entry();
+}
+
+void Ring::measure_read_rate() {
+  if (++sample_read_count_ < kReadsPerSample) return;
+  sample_read_count_ = 0;
+  const MonotonicTime now = read_clock();
+  is_read_rate_high_ = now - std::exchange(sample_start_time_, now) < kMaxHighRateSampleDuration;
+  if (is_read_rate_high_ && read_thread_ == nullptr) read_thread_ = ReadThread::create();
+}
+
+// The poll is level-triggered, so it also reports a completion that precedes it.
+void Ring::watch_read_thread() {
+  read_thread_->submit();
+  if (read_thread_poll_.is_in_flight()) return;
+  // The destructor awaits the request, so it needs no owner.
+  const std::shared_ptr<void> owner(std::shared_ptr<void>(), this);
+  start(read_thread_poll_, owner, [this](io_uring_sqe* entry) {
+    io_uring_prep_poll_add(entry, read_thread_->get_descriptor(), POLLIN);
+  });
 }
 
 void Ring::attach_operation(io_uring_sqe* entry, RingOperation& operation,

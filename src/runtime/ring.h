@@ -12,6 +12,11 @@
 
 namespace buddy {
 
+class ReadThread;
+
+// Aborts unless `result`, which io_uring_enter has returned, is a success or a temporary failure.
+void check_enter_result(int result);
+
 struct Completion {
   int result = 0;  // A negative errno on failure.
   // The bytes of a receive from the shared pool. Valid only during the handler.
@@ -52,6 +57,14 @@ class Ring {
     prepare(entry);
     attach_operation(entry, operation, std::move(owner));
   }
+  // Like start, for a read of a file, which cannot be cancelled. At a high rate of such reads, a
+  // ReadThread submits them.
+  template <typename Prepare>
+  void start_read(RingOperation& operation, std::shared_ptr<void> owner, Prepare prepare) {
+    io_uring_sqe* entry = get_read_entry();
+    prepare(entry);
+    attach_operation(entry, operation, std::move(owner));
+  }
   // Receives into the shared pool: once, or with `is_multishot` until an error. The error is
   // ENOBUFS if the pool is exhausted.
   void start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket,
@@ -71,17 +84,21 @@ class Ring {
   void handle_completions();
 
   // These two make no system call.
-  bool has_queued_requests() const { return io_uring_sq_ready(&ring_) != 0; }
+  bool has_queued_requests() const;
   bool has_pending_completions() const;
 
   // A receive buffer outside the pool, for use within one handler.
   std::span<std::byte> get_spare_buffer() const;
 
  private:
-  Ring() = default;
+  Ring();
 
   void reserve_entries(unsigned count);
   io_uring_sqe* get_entry();
+  io_uring_sqe* get_read_entry();
+  void measure_read_rate();
+  void watch_read_thread();
+  void handle_completion(const io_uring_cqe& entry);
   void attach_operation(io_uring_sqe* entry, RingOperation& operation, std::shared_ptr<void> owner);
   std::span<std::byte> get_buffer(unsigned index) const;
   void provide_buffer(unsigned index);
@@ -92,6 +109,14 @@ class Ring {
   size_t in_flight_count_ = 0;
   unsigned nonblocking_send_count_ = 0;  // Since the last submission.
   bool is_closing_ = false;
+
+  // Of the current sample of the read rate.
+  MonotonicTime sample_start_time_{};
+  unsigned sample_read_count_ = 0;
+  bool is_read_rate_high_ = false;           // In the previous sample.
+  std::unique_ptr<ReadThread> read_thread_;  // Null until the rate has been high.
+  // Ends submit_and_wait at a completion of read_thread_.
+  RingOperation read_thread_poll_{[](const Completion&) {}};
 };
 
 }  // namespace buddy
