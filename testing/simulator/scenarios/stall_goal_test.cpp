@@ -11,6 +11,19 @@ constexpr int64_t kFailoverGoalMilliseconds = 250;
 
 using StallGoalTest = StallTest;
 
+TEST_F(StallGoalTest, PausedServerIsReplacedQuicklyOnLoadedMachines) {
+  Duration longest_stall{};
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    start_cluster(make_stall_options(4, seed));
+    get_network().set_conditions(kLoadedMachineConditions);
+    measure_steady_writes(5s + 13ms * seed);
+    (seed % 2 == 0 ? get_primary() : get_buddy()).get_host().pause();
+    longest_stall = std::max(longest_stall, measure_stall());
+  }
+  check_known_miss(longest_stall / 1ms, kFailoverGoalMilliseconds, 2,
+                   "the network has round trips of 5 to 17 ms");
+}
+
 TEST_F(StallGoalTest, PausedServerIsReplacedQuicklyAfterALongDelay) {
   start_cluster(make_stall_options(4));
   for (Duration pause = 20ms; pause <= 400ms; pause += 20ms) {
