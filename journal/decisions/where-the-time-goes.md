@@ -7,7 +7,12 @@ One machine cannot run 2,000 servers at 400,000 writes/s, and a rehearsal at a t
 1. Before any change: where do a request, the failover and the heal spend their time at full size and full load? A cut of one minute is enough for that.
 2. After the changes: does the fleet get through the ten-minute outage at that load?
 
-Both runs have 2,016 servers in eight cells, 150,000 volumes and 533,000 requests/s, of which 400,000 are writes. There are 168 server hosts and 48 client hosts of six
+Two more need only a tenth of the fleet, but real tunnels, because their cost per packet is the bottleneck:
+
+3. Does the client's cheaper failover help there, before the second full run is spent on it?
+4. How does the p99 after a heal compare with 0.3.0's and with a run without a fault, on the same hosts?
+
+The full runs have 2,016 servers in eight cells, 150,000 volumes and 533,000 requests/s, of which 400,000 are writes. There are 168 server hosts and 48 client hosts of six
 cores, and six control hosts of eight. All are shared virtual machines, which tunnel every packet on their own cores. `benchmarks/reference report --time` prints
 the figures, and [its page](../../docs/reference-run.md#where-the-time-goes) says how each is counted. Each run was made once.
 
