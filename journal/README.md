@@ -190,6 +190,7 @@ describes the present.
 - [libnbd's shutdown discarded the reads before its `DISC`](bugs/clients/disconnect-discards-split-read.md)
 - [The gateway aborted when it would log export_needs_tag](bugs/clients/export-needs-tag-abort.md)
 - [A fenced vhost-user guest got no error](bugs/clients/fenced-vhost-user-guest-waits.md)
+- [A gateway's first open took 7 s in an outage of the leader's zone](bugs/clients/first-open-awaits-gateway-report.md)
 - [Writes of two connections changed their order while the volume attached](bugs/clients/first-write-order.md)
 - [A killed client with a full buffer kept its limited volume](bugs/clients/killed-client-with-a-full-buffer.md)
 - [libnbd refused the unaligned requests that the manual allows](bugs/clients/libnbd-refuses-unaligned-requests.md)

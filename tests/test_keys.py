@@ -17,7 +17,6 @@ import pytest
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from gateways import Gateway
 from harness import MIB, connect_uri, get_error, run_buddy, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def write_config(cluster, key_path):
@@ -246,8 +245,6 @@ def test_gateway_key_opens_only_the_volumes_attached_there(cluster, scratch_dire
     assert "admin_change key=nova " in read_logs(cluster, "server")
 
 
-@known_bug("servers report their attachments to a new leader only 5 s after a mass failover",
-           is_intermittent=True)
 def test_gateway_key_opens_a_volume_within_the_stall_bound_of_a_zone_outage(cluster,
                                                                             scratch_directory):
     config = create_key(cluster, scratch_directory, "second", "gateway")
@@ -267,5 +264,4 @@ def test_gateway_key_opens_a_volume_within_the_stall_bound_of_a_zone_outage(clus
         with connect_uri(gateway.get_uri(export_name)):
             open_seconds = time.monotonic() - start_time
         cluster.resume(*names)
-    with check_known_bug():
-        assert open_seconds < 5
+    assert open_seconds < 5

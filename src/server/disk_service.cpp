@@ -293,6 +293,8 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   for (const auto& check : message.copy_checks()) copy_checker_.check_copy(check);
   for (const uint64_t id : message.copy_queries()) copy_reporter_.answer_query(VolumeId{id});
   if (message.has_gateway_query()) gateway_reporter_.answer_query(message.gateway_query());
+  for (const uint64_t id : message.gateway_report_queries())
+    gateway_reporter_.send_report(VolumeId{id});
   for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);
   import_pacer_.handle_message(message);
   if (!message.has_rate_lease()) return;

@@ -43,6 +43,15 @@ void GatewayReporter::answer_query(const proto::GatewayQuery& query) {
   }
 }
 
+void GatewayReporter::send_report(VolumeId volume) {
+  const CopyState* copy = host_.get_store().find_copy(volume);
+  const auto replica = replicas_.get_replicas().find(volume);
+  if (replica == replicas_.get_replicas().end() || copy == nullptr) return;
+  const AttachmentState& state =
+      replica->second.is_primary() ? copy->attachment : get_newest_attachment_state(*copy);
+  report_gateways(host_, volume, decode_table(state.table).value());
+}
+
 void GatewayReporter::send_reports_if_due() {
   Runtime& runtime = host_.get_runtime();
   if (std::exchange(session_, host_.get_control_session()) != host_.get_control_session()) {
@@ -57,8 +66,7 @@ void GatewayReporter::send_reports_if_due() {
     const auto& [volume, replica] = *entry;
     const Epoch epoch = replica.get_view().epoch;
     if (!replica.is_primary() || std::exchange(reported_epochs_[volume], epoch) == epoch) continue;
-    const AttachmentState& state = host_.get_store().find_copy(volume)->attachment;
-    report_gateways(host_, volume, decode_table(state.table).value());
+    send_report(volume);
   }
   next_volume_ = entry == replicas.end() ? VolumeId{} : entry->first;
   if (entry != replicas.end()) return;

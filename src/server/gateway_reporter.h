@@ -7,7 +7,8 @@
 namespace buddy {
 
 // Sends a GatewayReport for each volume of which this disk is the primary, once per epoch and
-// control session, and away from the moment of a failover. Primary reports the later changes.
+// control session, and away from the moment of a failover unless a lookup waits for it. Primary
+// reports the later changes.
 class GatewayReporter {
  public:
   GatewayReporter(ReplicaHost& host, const ReplicaTable& replicas)
@@ -15,6 +16,8 @@ class GatewayReporter {
 
   // Call every kHeartbeatInterval.
   void send_reports_if_due();
+  // Does nothing without a copy. A buddy learns of a commit late, so it reports its newest table.
+  void send_report(VolumeId volume);
   void answer_query(const proto::GatewayQuery& query);
 
  private:

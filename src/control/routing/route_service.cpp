@@ -5,6 +5,7 @@
 #include "control/lineage/lineage_queries.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/prefetch.h"
+#include "health/stall_bound.h"
 #include "rpc/rights.h"
 #include "rpc/validation.h"
 
@@ -68,9 +69,11 @@ proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& sta
   return update;
 }
 
-RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions,
-                           const LogVerifier& log_verifier, const VolumeGateways& gateways)
+RouteService::RouteService(LeaderContext& context, ServerSessions& servers,
+                           SubscriptionTable& subscriptions, const LogVerifier& log_verifier,
+                           const VolumeGateways& gateways)
     : context_(context),
+      servers_(servers),
       subscriptions_(subscriptions),
       log_verifier_(log_verifier),
       gateways_(gateways),
@@ -161,7 +164,7 @@ RouteService::LookupVerdict RouteService::judge_lookup(const Session& session,
   const std::optional<bool> is_attached =
       entry == state.volume_ids.end()
           ? false
-          : gateways_.is_attached(*state.volumes.find(entry->second), session.confining_gateway);
+          : gateways_.may_look_up(*state.volumes.find(entry->second), session.confining_gateway);
   if (is_attached == true) return LookupVerdict::kAnswer;
   return is_attached.has_value() && age >= kDenialDelay ? LookupVerdict::kDeny
                                                         : LookupVerdict::kDefer;
@@ -198,6 +201,20 @@ void RouteService::answer_lookup(Session& session, const std::string& name) {
   add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
 }
 
+// The primary's own report would follow only seconds after a takeover or a mass failover.
+void RouteService::request_gateway_report(const Session& session, const std::string& name) {
+  const ClusterState& state = context_.state;
+  const auto entry = state.volume_ids.find(get_volume_name(name));
+  if (session.confining_gateway.empty() || entry == state.volume_ids.end()) return;
+  const Volume& volume = *state.volumes.find(entry->second);
+  if (gateways_.is_attached(volume, session.confining_gateway).has_value()) return;
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    const Disk& disk = *state.disks.find(member);
+    if (servers_.has_session(disk))
+      servers_.get_outbox(disk).add_gateway_report_queries(to_integer(volume.id));
+  }
+}
+
 void RouteService::schedule_deferred_lookups() {
   if (!lookup_timer_->is_started()) lookup_timer_->start(kDeferredLookupInterval);
 }
@@ -209,9 +226,10 @@ void RouteService::answer_deferred_lookups() {
     auto& lookups = session.deferred_lookups;
     for (auto lookup = lookups.begin(); lookup != lookups.end();) {
       const auto& [name, deferred] = *lookup;
-      const LookupVerdict verdict =
-          judge_lookup(session, name, context_.runtime.get_time() - deferred.last_time);
+      const Duration age = context_.runtime.get_time() - deferred.last_time;
+      const LookupVerdict verdict = judge_lookup(session, name, age);
       if (verdict == LookupVerdict::kDefer) {
+        if (age < kStallBound) request_gateway_report(session, name);
         ++lookup;
         continue;
       }

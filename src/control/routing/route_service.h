@@ -7,6 +7,7 @@
 #include "control/leader_context.h"
 #include "control/membership/address_tracker.h"
 #include "control/membership/log_verifier.h"
+#include "control/membership/server_sessions.h"
 #include "control/membership/volume_gateways.h"
 #include "control/routing/subscription_table.h"
 
@@ -21,7 +22,7 @@ proto::RouteUpdate make_standby_update(Runtime& runtime, const ClusterState& sta
 class RouteService {
  public:
   // Repeats every subscribed route in the background, since the last leader may not have sent it.
-  RouteService(LeaderContext& context, SubscriptionTable& subscriptions,
+  RouteService(LeaderContext& context, ServerSessions& servers, SubscriptionTable& subscriptions,
                const LogVerifier& log_verifier, const VolumeGateways& gateways);
 
   // `subscriptions` has recorded `request`.
@@ -61,6 +62,7 @@ class RouteService {
   LookupVerdict judge_lookup(const Session& session, const std::string& name, Duration age) const;
   void send_verdict(Session& session, const std::string& name, LookupVerdict verdict);
   void answer_lookup(Session& session, const std::string& name);
+  void request_gateway_report(const Session& session, const std::string& name);
   void schedule_deferred_lookups();
   void answer_deferred_lookups();
   size_t send_all_routes(ConnectionId connection);
@@ -73,6 +75,7 @@ class RouteService {
   void add_requested_page(Session& session);
 
   LeaderContext& context_;
+  ServerSessions& servers_;
   SubscriptionTable& subscriptions_;
   const LogVerifier& log_verifier_;
   const VolumeGateways& gateways_;
