@@ -16,9 +16,9 @@ constexpr size_t kLineageCheckCount = 64;
 }  // namespace
 
 void ReplicaTable::handle_request(PendingRequest request) {
-  const auto found = replicas_.find(request.header.volume);
-  if (found == replicas_.end()) return host_.send_reply(request, {0, ReplyStatus::kNotPrimary}, {});
-  found->second.handle_request(std::move(request));
+  Replica* replica = replicas_.find(request.header.volume);
+  if (replica == nullptr) return host_.send_reply(request, {0, ReplyStatus::kNotPrimary}, {});
+  replica->handle_request(std::move(request));
 }
 
 template <typename Message>
@@ -173,11 +173,10 @@ std::optional<VolumeId> ReplicaTable::poll_slice(VolumeId first) {
   if (host_.get_runtime().get_time() >= probe_end_time_) probed_links_.clear();
   std::optional<VolumeId> volume = scheduler_.find_next_active(first);
   for (size_t count = 0; volume && count < VolumeSweep::kSliceCount; ++count) {
-    const auto position = replicas_.find(*volume);
-    Replica& replica = position->second;
+    Replica& replica = *replicas_.find(*volume);
     replica.poll();
     if (replica.is_disposable()) {
-      replicas_.erase(position);
+      replicas_.erase(*volume);
     } else if (replica.is_settled()) {
       replica.get_schedule().deactivate();
     }
@@ -187,7 +186,7 @@ std::optional<VolumeId> ReplicaTable::poll_slice(VolumeId first) {
 }
 
 void ReplicaTable::poll_replica(VolumeId volume) {
-  if (const auto found = replicas_.find(volume); found != replicas_.end()) found->second.poll();
+  if (Replica* replica = replicas_.find(volume)) replica->poll();
 }
 
 void ReplicaTable::activate_all_replicas() {
@@ -212,15 +211,13 @@ void ReplicaTable::notify_when_writable(VolumeId volume) {
 }
 
 Replica& ReplicaTable::get_replica(VolumeId volume) {
-  Replica& replica = replicas_.try_emplace(volume, host_, volume, scheduler_).first->second;
+  Replica& replica = replicas_.try_emplace(volume, host_, volume, scheduler_).first;
   replica.get_schedule().activate();
   return replica;
 }
 
 void ReplicaTable::notify_replica(VolumeId volume) {
-  if (const auto found = replicas_.find(volume); found != replicas_.end()) {
-    found->second.handle_store_progress();
-  }
+  if (Replica* replica = replicas_.find(volume)) replica->handle_store_progress();
 }
 
 }  // namespace buddy

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "common/indexed_map.h"
 #include "replication/replica.h"
 
 namespace buddy {
@@ -15,7 +16,7 @@ class ReplicaTable {
  public:
   explicit ReplicaTable(ReplicaHost& host) : host_(host), scheduler_(host) {}
 
-  const std::map<VolumeId, Replica>& get_replicas() const { return replicas_; }
+  const std::map<VolumeId, Replica>& get_replicas() const { return replicas_.get_entries(); }
 
   void handle_request(PendingRequest request);
   // Returns false if the frame is malformed.
@@ -52,7 +53,7 @@ class ReplicaTable {
 
   ReplicaHost& host_;
   ReplicaScheduler scheduler_;
-  std::map<VolumeId, Replica> replicas_;
+  IndexedMap<VolumeId, Replica> replicas_;
   VolumeId next_lineage_volume_{};
   std::vector<std::shared_ptr<PeerLink>> probed_links_;
   MonotonicTime probe_end_time_{};

@@ -133,15 +133,6 @@ void describe_owner_record(std::string_view record, Changes& changes) {
   describe_text(kAppendOwnerRecord, {}, record, changes);
 }
 
-Copy* CopyTable::find_copy(VolumeId volume) {
-  const auto found = copies_.find(volume);
-  return found == copies_.end() ? nullptr : &found->second;
-}
-
-const Copy* CopyTable::find_copy(VolumeId volume) const {
-  return const_cast<CopyTable*>(this)->find_copy(volume);
-}
-
 std::vector<VolumeId> CopyTable::list_volumes() const {
   std::vector<VolumeId> volumes;
   for (const auto& [volume, copy] : copies_) {
@@ -151,7 +142,7 @@ std::vector<VolumeId> CopyTable::list_volumes() const {
 }
 
 std::optional<VolumeId> CopyTable::find_next_volume(VolumeId first) const {
-  const auto found = std::find_if(copies_.lower_bound(first), copies_.end(),
+  const auto found = std::find_if(copies_.get_entries().lower_bound(first), copies_.end(),
                                   [](const auto& entry) { return entry.second.state.exists; });
   return found == copies_.end() ? std::nullopt : std::optional(found->first);
 }
@@ -171,7 +162,8 @@ void CopyTable::erase_old_releases() {
   releases.resize(subtract_saturating(releases.size(), kKeptReleaseCount));
   for (const auto& [number, volume] : releases) {
     release_floor_.promise = std::max(release_floor_.promise, number);
-    used_bytes_ -= copies_.extract(volume).mapped().used_bytes;
+    used_bytes_ -= copies_.find(volume)->used_bytes;
+    copies_.erase(volume);
   }
 }
 
@@ -192,8 +184,7 @@ bool CopyTable::apply_operation(const Operation& operation, std::span<const Bloc
       release_floor_.promise = std::max(release_floor_.promise, Epoch{operation.arguments[0]});
       return true;
     default:
-      const auto [found, is_new] = copies_.try_emplace(operation.volume);
-      Copy& copy = found->second;
+      const auto [copy, is_new] = copies_.try_emplace(operation.volume);
       if (is_new) copy.state.promise = release_floor_.promise;
       if (!std::exchange(copy.state.exists, true)) ++copy_count_;
       const bool is_applied = apply_to_copy(copy, operation, blocks, std::move(data));
@@ -438,7 +429,7 @@ void CopyTable::finish_restoring() {
 
 void CopyTable::install_indexes(std::map<VolumeId, Shards> indexes) {
   for (auto& [volume, shards] : indexes) {
-    Copy& copy = copies_[volume];
+    Copy& copy = copies_.try_emplace(volume).first;
     copy.data_block_count = copy.snapshot_block_count = copy.tombstone_block_count = 0;
     for (const Shard& shard : shards) {
       copy.data_block_count += sum_runs(shard.runs, &RunSummary::data_block_count);

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "attachment/former_attachment.h"
+#include "common/indexed_map.h"
 #include "storage/delta.h"
 #include "storage/sorted_run.h"
 
@@ -85,10 +86,10 @@ class CopyTable {
   uint64_t get_used_bytes() const { return used_bytes_; }
   // See Store::find_copy.
   const CopyState* find_state(VolumeId volume) const;
-  Copy* find_copy(VolumeId volume);
-  const Copy* find_copy(VolumeId volume) const;
-  std::map<VolumeId, Copy>& get_copies() { return copies_; }
-  const std::map<VolumeId, Copy>& get_copies() const { return copies_; }
+  Copy* find_copy(VolumeId volume) { return copies_.find(volume); }
+  const Copy* find_copy(VolumeId volume) const { return copies_.find(volume); }
+  IndexedMap<VolumeId, Copy>& get_copies() { return copies_; }
+  const IndexedMap<VolumeId, Copy>& get_copies() const { return copies_; }
   const std::string& get_owner_record() const { return owner_record_; }
 
   // Since freeze_state: the index entries changed, and an upper bound of the data blocks deleted.
@@ -119,7 +120,7 @@ class CopyTable {
   bool apply_to_copy(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,
                      Buffer data);
 
-  std::map<VolumeId, Copy> copies_;
+  IndexedMap<VolumeId, Copy> copies_;
   uint64_t copy_count_ = 0;  // Those that exist.
   uint64_t used_bytes_ = 0;
   // Stands for the erased copies.
