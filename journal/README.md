@@ -109,6 +109,7 @@ describes the present.
 - [One verdict, and figures per volume](decisions/verdict.md)
 - [Serving vhost-user-blk](decisions/vhost-user.md)
 - [Where the time goes in the outage at full size](decisions/where-the-time-goes.md)
+- [Packets and device requests of a write](decisions/write-path.md)
 - [Both members drop their last batch](decisions/writer-evidence.md)
 - [The zone budget across cells](decisions/zone-budget-shares.md)
 

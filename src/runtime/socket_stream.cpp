@@ -34,6 +34,10 @@ constexpr int kSingleReceiveCount = 4;
 constexpr size_t kLookaheadBytes = 512;
 // Larger sends often exceed the socket's free space, and would then need a second request.
 constexpr size_t kMaxNonblockingSendBytes = 32 * kKiB;
+// Linux delays an acknowledgement by 40 ms. Once that timer has expired, it acknowledges at once.
+constexpr Duration kMinRenewalGap = 30ms;
+// After a longer gap, the next send is unlikely to follow in time to carry an acknowledgement.
+constexpr Duration kMaxRenewalGap = 250ms;
 // DSCP 1, above the two bits of congestion notification.
 constexpr int kLowerEffortTrafficClass = 1 << 2;
 
@@ -289,12 +293,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
            handlers_.may_defer_drained();
   }
 
+  // Lets the next send carry the acknowledgement of the reply to this one, which saves a packet.
+  void renew_delayed_acknowledgements(MonotonicTime now) {
+    const Duration gap = now - std::exchange(last_send_time_, now);
+    if (gap >= kMinRenewalGap && gap <= kMaxRenewalGap)
+      set_socket_option(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
+  }
+
   void start_sending() {
     if (state_ != State::kConnected || send_.is_in_flight() || get_unsent_bytes() == 0) return;
     if (is_send_stopped_) return;
-    if (send_deadline_ != MonotonicTime::max() && read_clock() > send_deadline_) {
+    const MonotonicTime now = read_clock();
+    if (now > send_deadline_) {
       return fail({ErrorCode::kTimeout, fmt::format("send deadline passed for {}", peer_name_)});
     }
+    renew_delayed_acknowledgements(now);
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     if (vectors.size() < IOV_MAX && may_defer_send_completion()) {
@@ -366,6 +379,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_send_stopped_ = false;
   bool has_send_backlog_ = false;  // The last send left bytes in send_queue_.
   MonotonicTime send_deadline_ = MonotonicTime::max();
+  MonotonicTime last_send_time_;
   std::unique_ptr<Timer> send_timer_;
   msghdr message_{};
   RingOperation send_{[this](const Completion& done) { finish_sending(done.result); }};

@@ -1,0 +1,82 @@
+# Packets and device requests of a write
+
+## Problem
+
+On the full fleet's virtual machines, a server host with 4,760 stored writes/s kept its disk 78 to 87% busy, and received about twice as many TCP segments as messages.
+Buddy's user code took 8% of the host. On one machine, saturating writes were also slower than in 0.1.0 (`939eee5`): 135,000/s against 204,000 on three servers in tmpfs.
+
+"Quiet" figures come from an idle virtual machine with 32 AMD EPYC cores and one ext4 disk without FUA or journal. One build had a temporary switch for each change, and
+the variants ran in random order, in three rounds on fresh clusters. Counts of packets and device requests come from a busy machine of that type.
+
+## Bare acknowledgements
+
+A capture classified the segments of 24 servers, 1,800 volumes and 300 client loops at 4,500 writes/s. A write has four messages, and had 1.16 bare acknowledgements. Of those,
+0.71 followed a reply at once. Linux delays acknowledgements only while it takes a connection for interactive, and stops when that timer has expired once.
+
+| per write | before | `TCP_QUICKACK` 0 after every pause of 30 ms | only after pauses of up to 250 ms |
+| --- | --- | --- | --- |
+| From the client | 0.59 | 0.45 | 0.46 |
+| Between servers | 0.53 | 0.38 | 0.38 |
+| All segments of servers | 5.39 | 5.15 | 5.15 |
+
+The last variant was taken, because a rarely used connection gains nothing and would only add a timer. With 25% reads, the segments per write fell from 7.28 to 7.00. The delayed
+acknowledgements count in TCP's round trip: the 99th percentile of the connections' retransmission timeouts rose from 220 to 236 ms, and the median stayed at 204.
+
+The rest cannot be removed over TCP. The delay is at most 40 ms on a fast path, and no socket option raises it. A client's connection in a large fleet carries about 4 requests/s, so nearly
+every reply needs an acknowledgement of its own. Heartbeats and pings add 0.3 segments per write.
+
+## Device requests
+
+A block trace of three servers on a loop device, at 400 stored writes/s each with 150 copies of 1 MiB:
+
+| per stored write | before | after |
+| --- | --- | --- |
+| The batch, and its intent record | 1.96 | 1.95 |
+| Their flushes, before the kernel merges them | 1.98 | 1.95 |
+| The inode, whose time has changed | 0.45 | 0.43 |
+| Zeroing and checkpoints | 0.2 | 0.2 |
+| The cleaner's reads | 1.37 | 0.13 |
+
+**The cleaner's reads** were a surprise, because earlier counts covered only writes. Half of a segment of lone writes is headers, so the cleaner soon moves every block. It visits them
+in volume order, and read each by itself. It now reads the 128 KiB around an isolated block, and keeps them until the pass ends. The memory is the part of the cache that a short log leaves
+unused, up to 16 MiB by default. **This helps stores of up to a few hundred MiB.** A pass of a large store has more victims than any cache holds, and still takes one read per lone block.
+
+**One batch in flight.** A second batch starts early to save latency. On a device that is busy with other requests, it adds to the queue instead. These quiet runs forced each limit:
+
+| load | figure | two batches | one |
+| --- | --- | --- | --- |
+| 24 servers on one disk, 7,200 writes/s | Device writes and flush requests per stored write | 3.98, 4.28, 4.09 | 3.58, 3.72, 3.61 |
+| | p50, ms | 2.7, 2.4, 3.3 | 2.7, 2.4, 2.3 |
+| | p99, ms | 10.8, 8.7, 11.3 | 9.2, 7.2, 6.7 |
+| 6 servers, 30,000 requests/s | p99, ms | 6.9, 6.9, 5.9 | 5.1, 5.9, 5.4 |
+
+A slow device that works in parallel needs the second batch, so the log tells the two apart by the jitter of its latency. A first rule compared the latency with its minimum. It took a disk
+that had become uniformly slower for a congested one, and lengthened four handovers of `HandoverStallTest` by a disk write.
+
+## Checkpoints in a burst
+
+A small store checkpointed after 1/16 of its data, which rewrote most of its index five times as often per write as 0.1.0 did. [An earlier attempt](request-costs.md#paired-samples) at a longer log made the
+file too large. The log now grows to a quarter of the burst's allowance for garbage, and takes its space out of that allowance.
+
+| quiet | before | longer log | also 4 instead of 2 MiB of pending bulk writes | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| Three servers in tmpfs, 1,000 writes/s | 133, 135, 135 | 154, 158, 149 | | 201, 214, 204 |
+| Depth 128 over NBD, 1,000 writes/s | 54, 61, 55 | 66, 65, 65 | 63, 65, 70 | 68, 77, 71 |
+| 1 MiB overwrites, MiB/s | 969, 926, 947 | 1,014, 863, 924 | 1,040, 1,013, 992 | 1,045, 1,150, 975 |
+| 1 MiB writes to new space, MiB/s | 812, 676, 715 | 797, 706, 772 | 974, 792, 814 | 857, 760, 706 |
+
+The larger limit had been refused because a small write can wait behind all of it. On a shared disk the `DiskScheduler` sets a much lower one, so that delay remains only for another volume's first write,
+and for the bulk writer's own.
+
+## Lookups
+
+The trees of replicas and copies were searched about ten times per write, which took 3.4% of a server's samples at the fleet's load. Both now have a hash index. That is below the noise of any timing.
+
+## Not taken
+
+| variant | result |
+| --- | --- |
+| Mounting with `lazytime`, for the inode's writes | 0.45 instead of 0.43 per write on Linux 7.3. A file system with a journal has none |
+| Allocating 8 instead of 64 segments at a time | 169, 156, 165 against 154, 158, 149 thousand writes/s in tmpfs. On ext4 each allocation waits for the running writes |
+| One wake-up for a batch and its record | A trace shows that they mostly complete within one already |
+| No wake-up for the primary's own disk | Not built. It is one of five, and the disk's measured latency would include the buddy's, which would confuse the detection of slow servers |
