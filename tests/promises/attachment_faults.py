@@ -98,7 +98,7 @@ HOST_STATES = (keep_host_running, pause_gateway, kill_gateway, replace_gateway, 
 def lose_volumes(testbed, guests, host_state=keep_host_running):
     """Yields a function for record_denials. Afterwards, the guests must get errors, and stop."""
     def record_denial(guest, cause):
-        return record_denials(testbed, [guest], cause, is_gateway_down=is_gateway_down)
+        return record_denials(testbed, [guest], cause)
 
     is_gateway_down = host_state is kill_gateway
     is_isolated = host_state in (isolate_host, isolate_host_with_primary)
@@ -106,13 +106,12 @@ def lose_volumes(testbed, guests, host_state=keep_host_running):
                        ["closed"] * is_gateway_down + ["timeout"] * is_isolated):
         with host_state(guests):
             yield record_denial
-        recorders = [guest.recorder for guest in guests
-                     if not (is_gateway_down and guest.front_end == "vhost-user")]
+        recorders = get_recorders(guests)
         counts = [recorder.count_failures() for recorder in recorders]
         for recorder, count in zip(recorders, counts):
             wait_until(lambda: recorder.count_failures() > count + 3,
                        f"{recorder.path.name} gets errors", PROGRESS_TIMEOUT_SECONDS)
-        stop_recorders(get_recorders(guests))
+        stop_recorders(recorders)
 
 
 def read_volumes(testbed, volumes):
