@@ -224,10 +224,11 @@ bool VolumeSession::may_buddy_serve(ReplyStatus refusal) const {
 
 void VolumeSession::handle_health_change() {
   if (!route_ || queue_.is_empty()) return;
-  // The wait of an import says nothing about the primary.
-  if ((queue_.get_oldest()->flags & kImportFlag) != 0) return;
   const bool is_refusing = may_buddy_serve(last_refusal_) && retry_delay_ == kMaxRetryDelay &&
                            !is_bug_seeded("refused_client_asks_for_no_handover");
+  // The wait of an import says nothing about the primary, but its link and its refusals do.
+  if ((queue_.get_oldest()->flags & kImportFlag) != 0)
+    return route_->request_handover(is_refusing, /*request_age=*/0s, view_count_ > 0);
   // Refusals can be seconds apart. An impaired link explains a wait, and has its own rules.
   const bool is_stalled = stalled_tick_count_ * kClientTickInterval >= kMaxDetectionTime &&
                           route_->are_links_healthy() &&

@@ -248,6 +248,15 @@ TEST_F(ImportTest, WaitsForTheLeaseOfItsSourceWithoutAFailover) {
   EXPECT_EQ(source.get_volume(volume).epoch, epoch);
 }
 
+TEST_F(ImportTest, ContinuesIfItReachesOnlyTheBuddyOfItsSource) {
+  begin_slow_import();
+  const SimulatedServer& primary =
+      source.get_pair(source.get_state().volume_ids.at(kTemplateName)).primary;
+  for (const SimulatedProcess* process : target.list_processes())
+    cells.get_world().get_network().partition_hosts(primary.get_host(), process->get_host());
+  imports.expect_clone_of_import();
+}
+
 TEST_F(ImportTest, ContinuesThroughFailoversOnBothSides) {
   begin_slow_import();
   const VolumeId import = imports.find_import()->id;
