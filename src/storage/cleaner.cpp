@@ -103,6 +103,7 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   }
   // The next loop yields to writes, which must already leave this space.
   remaining_blocks_ = moved_blocks;
+  reader_.clear_chunks();
   // High segments go first, so that the file's end empties.
   for (SegmentIndex segment = table_.get_segment_count(); segment-- > 0;) {
     if (table_.is_sealed(segment)) {
@@ -176,6 +177,7 @@ void Cleaner::end_slice() {
   finished_work_ += std::exchange(slice_work_, 0);
   if (!is_pass_running_ || (!is_last_slice_ && !is_pass_aborted_)) return;
   is_pass_running_ = false;
+  reader_.clear_chunks();
   remaining_blocks_ = 0;
   const bool is_ineffective = !is_pass_aborted_ &&
                               table_.get_garbage_blocks() >= start_garbage_blocks_ &&

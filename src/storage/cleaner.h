@@ -4,6 +4,7 @@
 #include "storage/segment_pool.h"
 #include "storage/segment_table.h"
 #include "storage/sorted_run.h"
+#include "storage/victim_reader.h"
 
 namespace buddy::storage {
 
@@ -18,7 +19,11 @@ namespace buddy::storage {
 class Cleaner {
  public:
   Cleaner(Device& device, const Geometry& geometry, SegmentTable& table, SegmentPool& pool)
-      : device_(device), geometry_(geometry), table_(table), pool_(pool) {}
+      : device_(device),
+        geometry_(geometry),
+        table_(table),
+        pool_(pool),
+        reader_(device, geometry, table) {}
 
   // `log_position` tells whether anything has changed since a pass that freed nothing.
   bool needs_pass(StorePosition log_position) const;
@@ -42,6 +47,7 @@ class Cleaner {
   void begin_slice(double budget_share);
   // If the slice includes the shard, returns an estimate of that work.
   std::optional<double> add_to_slice(VolumeId volume, const Shard& shard, uint64_t end_block);
+  VictimReader& get_reader() { return reader_; }
   // Returns false if `block_count` blocks must not be moved, because the file system is full.
   Task<bool> wait_for_move_space(uint64_t block_count);
   // Call it once the blocks have taken their segments, because it releases their space to writes.
@@ -61,6 +67,7 @@ class Cleaner {
   const Geometry& geometry_;
   SegmentTable& table_;
   SegmentPool& pool_;
+  VictimReader reader_;
   bool is_pass_running_ = false;
   // The pass fits the segments that were ready at its start, including the cleaning reserve.
   bool uses_reserve_ = false;

@@ -75,13 +75,20 @@ class Geometry {
   // The longest log at which a checkpoint starts. Writes stop at twice this length, which bounds
   // the recovery time.
   uint64_t get_max_checkpoint_blocks() const {
-    const uint64_t blocks = std::min({cache_bytes_ / 512, capacity_blocks_ / 128, kMaxLogBlocks});
+    const uint64_t blocks =
+        std::min({cache_bytes_ / kCacheBytesPerLogBlock, capacity_blocks_ / 128, kMaxLogBlocks});
     return std::max(blocks, get_floor_blocks());
   }
+  // A checkpoint rewrites much of a small store's index, so a burst has fewer of them.
   uint64_t get_checkpoint_blocks(uint64_t live_blocks) const {
-    return std::clamp(
-        std::max(live_blocks / kLiveBlocksPerLogBlock, shard_count_ * kMinBlocksPerShard),
-        get_floor_blocks(), get_max_checkpoint_blocks());
+    return std::clamp(burst_blocks_ / kBurstBlocksPerLogBlock,
+                      get_steady_checkpoint_blocks(live_blocks), get_max_checkpoint_blocks());
+  }
+  // The part of that quarter of cache_bytes which a shorter log leaves unused.
+  uint64_t get_spare_cache_blocks(uint64_t live_blocks) const {
+    return subtract_saturating(cache_bytes_ / 4,
+                               get_checkpoint_blocks(live_blocks) * kCacheBytesPerLogBlock / 4) /
+           kBlockBytes;
   }
 
   // Bounds the pages of dropped runs that one checkpoint reads.
@@ -106,8 +113,11 @@ class Geometry {
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
     const double fill = static_cast<double>(live_blocks) / capacity_blocks_;
     const auto share_blocks = static_cast<uint64_t>(live_blocks * std::max(0.3, 0.9 * fill));
+    // A burst's longer log takes its space from the burst's garbage.
+    const uint64_t added_log_blocks =
+        get_checkpoint_blocks(live_blocks) - get_steady_checkpoint_blocks(live_blocks);
     // A pass writes a manifest and discards one, so it cannot gain less without causing the next.
-    return get_floor_blocks() + burst_blocks_ +
+    return get_floor_blocks() + burst_blocks_ - added_log_blocks * 3 / 2 +
            std::max(subtract_saturating(share_blocks, get_checkpoint_reserve_blocks()),
                     2 * manifest_blocks_);
   }
@@ -155,6 +165,8 @@ class Geometry {
  private:
   static constexpr uint64_t kMaxLogBlocks = 512 * kMiB / kBlockBytes;
   static constexpr uint64_t kLiveBlocksPerLogBlock = 16;
+  static constexpr uint64_t kBurstBlocksPerLogBlock = 4;
+  static constexpr uint64_t kCacheBytesPerLogBlock = 512;
   static constexpr uint64_t kSmallStoreBlocks = 64 * kMiB / kBlockBytes;
   static constexpr uint64_t kMaxBurstBlocks = 2 * kGiB / kBlockBytes;
   static constexpr uint64_t kSustainedBlocksPerSecond = 64 * kMiB / kBlockBytes;
@@ -164,6 +176,11 @@ class Geometry {
   static constexpr uint64_t kMinBlocksPerShard = 8;
 
   uint64_t get_floor_blocks() const { return 2 * segment_blocks_; }
+  uint64_t get_steady_checkpoint_blocks(uint64_t live_blocks) const {
+    return std::clamp(
+        std::max(live_blocks / kLiveBlocksPerLogBlock, shard_count_ * kMinBlocksPerShard),
+        get_floor_blocks(), get_max_checkpoint_blocks());
+  }
   uint64_t get_overhead_blocks() const {
     return capacity_blocks_ / 10 + std::min(capacity_blocks_ / 4, kSmallStoreBlocks);
   }

@@ -316,9 +316,8 @@ Task<> IndexMerger::move_blocks(const MergeJob& job, std::vector<Record*> record
     if (read_count < records.size() && parts.size() < 2) {
       const size_t count = std::min(kBlocksPerMove, records.size() - read_count);
       const Buffer data = Buffer::allocate_aligned(count * kBlockBytes);
-      parts.emplace_back(
-          data, read_locations(device_, std::span(locations).subspan(read_count, count), data,
-                               IoPriority::kBackground));
+      parts.emplace_back(data, cleaner_.get_reader().read_blocks(
+                                   std::span(locations).subspan(read_count, count), data));
       read_count += count;
       continue;
     }

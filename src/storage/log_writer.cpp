@@ -12,6 +12,11 @@ constexpr size_t kMaxWritesBeforeOpenBatch = 2;
 // so its early start would gain little, and add two durable writes. See
 // journal/decisions/request-costs.md.
 constexpr size_t kMinLargeBatchBlocks = 16;
+// Or while any is, if the latencies of successive batches differ by this much on average. That
+// shows a queue in the device, which more requests would lengthen. A merely slow device is steady.
+// See journal/decisions/write-path.md.
+constexpr Duration kMaxJitter = 300us;
+constexpr int kJitterBatchCount = 16;
 constexpr size_t kMaxWrites = kIntentLocations.size();
 // A header, a data block and a trailer. A batch without data is padded to this size, so that its
 // header and its trailer are not adjacent.
@@ -171,7 +176,13 @@ bool LogWriter::must_open_batch_wait(bool was_idle) const {
   // The rest of a mutation that spans batches must not wait for a second round of writes.
   const BatchHeader& header = batches_.back().header;
   const bool continues_group = !header.checksums.empty() && header.operations.empty();
-  return submitted_count_ >= kMaxWritesBeforeOpenBatch && !continues_group;
+  const size_t max_count = jitter_ > kMaxJitter ? 1 : kMaxWritesBeforeOpenBatch;
+  return submitted_count_ >= max_count && !continues_group;
+}
+
+void LogWriter::record_write_latency(Duration latency) {
+  const Duration difference = std::chrono::abs(latency - std::exchange(last_latency_, latency));
+  jitter_ += (difference - jitter_) / kJitterBatchCount;
 }
 
 void LogWriter::submit_batches() {
@@ -196,6 +207,7 @@ Task<> LogWriter::write_batch(Batch& batch) {
   std::vector<Buffer> buffers(1, header);
   buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
   buffers.insert(buffers.end(), count_trailer_blocks(batch), header);
+  const MonotonicTime start_time = runtime_.get_time();
   Task<> write = device_.write(batch.location, std::move(buffers),
                                /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
   if (batch.needs_intent) {
@@ -203,6 +215,9 @@ Task<> LogWriter::write_batch(Batch& batch) {
     batch.has_intent = co_await sealer_->write_intent(header);
   }
   co_await write;
+  // The latency of a large batch is mostly its transfer.
+  if (batch.header.checksums.size() < kMinLargeBatchBlocks)
+    record_write_latency(runtime_.get_time() - start_time);
 
   batch.is_durable = true;
   if (batch.starts_maintenance) pool_.start_maintenance();

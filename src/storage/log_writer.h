@@ -90,6 +90,7 @@ class LogWriter {
   Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
   // `was_idle` says that all running writes have started in this call of submit_batches.
   bool must_open_batch_wait(bool was_idle) const;
+  void record_write_latency(Duration latency);
   void submit_batches();
   Task<> write_batch(Batch& batch);
   void complete_oldest_batch();
@@ -124,6 +125,9 @@ class LogWriter {
   uint64_t pending_blocks_ = 0;
   uint64_t appended_blocks_ = 0;
   uint64_t appended_data_blocks_ = 0;
+  // Of the small batches: the last one's latency, and the mean difference between successive ones.
+  Duration last_latency_{};
+  Duration jitter_{};
   std::unique_ptr<LogSealer> sealer_;  // Null until start.
   Condition batch_finished_;
   std::unique_ptr<Timer> submit_timer_;

@@ -25,8 +25,8 @@ constexpr Duration kRefusalLifetime = 500ms;
 // The log is written in order, so the data that is admitted ahead of a small write bounds its
 // delay. Bulk writes stop earlier, which leaves room for small ones.
 constexpr uint64_t kMaxSmallWriteBlocks = 64 * kKiB / kBlockBytes;
-constexpr uint64_t kMaxPendingBlocksForBulkWrite = 2 * kMiB / kBlockBytes;
-constexpr uint64_t kMaxPendingBlocks = 4 * kMiB / kBlockBytes;
+constexpr uint64_t kMaxPendingBlocksForBulkWrite = 4 * kMiB / kBlockBytes;
+constexpr uint64_t kMaxPendingBlocks = 6 * kMiB / kBlockBytes;
 
 // What must stay ready, so that a deletion can still free space.
 uint64_t get_min_reserve_blocks(const SegmentPool& pool) {

@@ -148,10 +148,39 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
       max_file_bytes = std::max(max_file_bytes, get_file().get_allocated_bytes());
   };
   measure_amplification(get_block_count(), write_alone);
+  const uint64_t read_count = get_metric("reads_total");
+  const uint64_t moved_bytes = get_metric("cleaner_moved_bytes_total");
   // Includes one block for the intent record.
   EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 5.9);
   const double size_ratio = max_file_bytes * 1.0 / (get_block_count() * kBlockBytes);
   EXPECT_LT(size_ratio, 1.55);
+  // The cleaner's blocks alternate with headers, and share their device reads nevertheless.
+  const uint64_t moved_count =
+      (get_metric("cleaner_moved_bytes_total") - moved_bytes) / kBlockBytes;
+  EXPECT_LT(get_metric("reads_total") - read_count, moved_count / 4);
+}
+
+TEST_F(StoreLoadTest, BatchesOverlapOnlyIfDeviceHasNoQueue) {
+  format_store(64 * kGiB);
+  store->record_promise(kVolume, Epoch{1}, {});
+  uint64_t block = 0;
+  // Returns the batches that a write starts while another batch is being written.
+  const auto count_overlapping_batches = [&](const DiskConditions& conditions) {
+    get_disk().set_conditions(conditions);
+    uint64_t batch_count = 0;
+    for (int round = 0; round < 32; ++round) {
+      write_blocks(kVolume, block++, 1);
+      world.run_for(10us);
+      const uint64_t flush_count = get_metric("flushes_total");
+      write_blocks(kVolume, block++, 1);
+      world.run_for(10us);
+      batch_count += round >= 16 && get_metric("flushes_total") > flush_count ? 1 : 0;
+      wait_until_durable();
+    }
+    return batch_count;
+  };
+  EXPECT_EQ(count_overlapping_batches({.minimum_latency = 2ms, .maximum_latency = 2ms}), 16U);
+  EXPECT_EQ(count_overlapping_batches({.minimum_latency = 2ms, .maximum_latency = 6ms}), 0U);
 }
 
 TEST_F(StoreLoadTest, FileShrinksAgainAfterBurst) {
