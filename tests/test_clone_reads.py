@@ -3,11 +3,10 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import KIB, MIB
+from harness import MIB
 from test_monitoring import fetch_text
 
 DATA = os.urandom(2 * MIB)
-READ_BYTES = 32 * KIB
 CLONE_NAMES = [f"clone{index}" for index in range(4)]
 
 
@@ -20,8 +19,8 @@ def count_reads(cluster, server):
 def verify_clones(cluster):
     def verify_clone(name):
         with cluster.connect(name) as handle:
-            for offset in range(0, len(DATA), READ_BYTES):
-                assert handle.pread(READ_BYTES, offset) == DATA[offset:offset + READ_BYTES]
+            # The gateway sends the parts of one large read concurrently.
+            assert handle.pread(len(DATA), 0) == DATA
 
     with ThreadPoolExecutor() as executor:
         list(executor.map(verify_clone, CLONE_NAMES))

@@ -22,8 +22,7 @@ BalancedReadSession::~BalancedReadSession() {
 void BalancedReadSession::submit(VolumeRequest request) {
   ServerLink* link = find_buddy();
   if (!attempts_.empty() && (link == nullptr || link->get_disk() != buddy_)) fall_back_to_primary();
-  was_buddy_chosen_ = link != nullptr && is_buddy_preferred(request);
-  if (!was_buddy_chosen_) return handle_->submit(std::move(request));
+  if (link == nullptr || !is_buddy_preferred(request)) return handle_->submit(std::move(request));
   send_to_buddy(*link, std::move(request));
 }
 
@@ -41,8 +40,8 @@ bool BalancedReadSession::is_buddy_preferred(const VolumeRequest& request) {
     return false;
   }
   const size_t primary_count = handle_->count_requests();
-  const bool has_turn =
-      attempts_.size() < primary_count || (attempts_.size() == primary_count && !was_buddy_chosen_);
+  const bool has_turn = attempts_.size() < primary_count ||
+                        (attempts_.size() == primary_count && does_buddy_win_ties_);
   const MonotonicTime now = context_.runtime.get_time();
   return has_turn && now >= suspension_end_time_ && attempts_.size() < kMaxRequestsInFlight &&
          flow_control_.check_window(request, now);
@@ -57,6 +56,9 @@ void BalancedReadSession::send_to_buddy(ServerLink& link, VolumeRequest request)
   part.request_id = context_.allocate_number();
   part.send_time = now;
   flow_control_.add_attempt(part);
+  const bool is_polling =
+      chain_detector_.record_request(now, part.length_bytes, attempts_.size()) &&
+      context_.runtime.start_polling();
   attempts_.emplace(part.request_id, part);
   buddy_ = link.get_disk();
   schedule_tick(*tick_timer_);
@@ -66,7 +68,8 @@ void BalancedReadSession::send_to_buddy(ServerLink& link, VolumeRequest request)
                      .offset_bytes = part.offset_bytes,
                      .length_bytes = part.length_bytes,
                      .snapshots = part.request->snapshots,
-                     .operation = Operation::kRead},
+                     .operation = Operation::kRead,
+                     .flags = is_polling ? kPollingFlag : 0},
                     {}, *this);
 }
 
@@ -76,7 +79,9 @@ void BalancedReadSession::handle_reply(ServerLink& /*link*/, const ClientReply& 
   if (reply.status != ReplyStatus::kOk || !part.store_reply_payload(std::move(payload)))
     return fall_back_to_primary();
   flow_control_.finish_attempt(part, reply);
-  flow_control_.handle_reply(part, reply, context_.runtime.get_time());
+  const MonotonicTime now = context_.runtime.get_time();
+  flow_control_.handle_reply(part, reply, now);
+  chain_detector_.record_reply(now, now - part.send_time);
   RequestList finished;
   finished.splice(finished.end(), requests_, part.request);
   attempts_.erase(reply.request_id);

@@ -43,7 +43,9 @@ class BalancedReadSession final : public ReadSession, private ServerLink::User {
   // By request_id. Each is the only part of one of requests_, and was sent to buddy_.
   std::map<uint64_t, RequestPart> attempts_;
   DiskId buddy_{};
-  bool was_buddy_chosen_ = true;
+  // So lone reads stay on one path, whose event loops can then poll. Half of the clients have it.
+  const bool does_buddy_win_ties_ = (to_integer(context_.id) & 2) != 0;
+  ChainDetector chain_detector_;
   MonotonicTime suspension_end_time_{};
   CompletionQueue<VolumeRequest> completions_{context_.runtime, run_callback};
   std::unique_ptr<Timer> tick_timer_ = context_.runtime.create_timer([this] { handle_tick(); });

@@ -19,6 +19,7 @@ void BuddyReader::handle_request(PendingRequest request) {
       !can_serve(header)) {
     return send_refusal(request);
   }
+  if ((header.flags & kPollingFlag) != 0) host_.get_runtime().start_polling();
   const uint64_t number = ++read_count_;
   reads_.emplace_hint(reads_.end(), number, std::move(request));
   const BlockRange range = get_block_range(header);

@@ -1,5 +1,7 @@
 // Clones read their parent from both of its members. See docs/snapshots.md.
 
+#include <set>
+
 #include "admin/snapshot_requests.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -27,14 +29,15 @@ class CloneReadTest : public ScenarioTest {
                    client_->attach_volume("clone", /*is_forced=*/false, callback);
                  })
                  .value();
-    const ServerPair pair = cluster->get_pair(cluster->get_state().volume_ids.at("clone"));
+    clone_id = cluster->get_state().volume_ids.at("clone");
+    const ServerPair pair = cluster->get_pair(clone_id);
     ASSERT_FALSE(is_member(pair.primary) || is_member(pair.buddy));
     clone_primary = &pair.primary;
     verify_clone();
   }
 
   // Reads an unaligned part of each block with `depth` requests in flight. Returns the duration.
-  Duration verify_clone(uint64_t depth = 1) {
+  Duration verify_clone(uint64_t depth = 8) {
     constexpr uint64_t kLengthBytes = kBlockBytes - kSectorBytes;
     const Duration start_time = cluster->get_world().get_time();
     uint64_t started_count = 0;
@@ -56,12 +59,13 @@ class CloneReadTest : public ScenarioTest {
   }
 
   // Of the blocks that verify_clone reads, the share that `server` answers.
-  double measure_share(const SimulatedServer& server, uint64_t depth = 1) {
+  double measure_share(const SimulatedServer& server, uint64_t depth = 8) {
     const double initial_count = server.get_metric("buddy_server_reads_total");
     verify_clone(depth);
     return (server.get_metric("buddy_server_reads_total") - initial_count) / kBlockCount;
   }
 
+  VolumeId clone_id{};
   SimulatedServer* clone_primary = nullptr;
 
  private:
@@ -71,12 +75,25 @@ class CloneReadTest : public ScenarioTest {
 };
 
 TEST_F(CloneReadTest, BothMembersAnswerHalfOfTheReads) {
-  for (const uint64_t depth : {1, 8}) EXPECT_NEAR(measure_share(*old_buddy, depth), 0.5, 0.1);
+  EXPECT_NEAR(measure_share(*old_buddy), 0.5, 0.1);
+}
+
+TEST_F(CloneReadTest, LoneReadsStayOnOneMemberThatDiffersBetweenProcesses) {
+  std::set<double> shares;
+  for (int count = 0; count < 16 && shares.size() < 2; ++count) {
+    SimulatedServer& server = cluster->get_pair(clone_id).primary;
+    server.kill();
+    server.start();
+    cluster->run_for(10s);
+    verify_clone();
+    shares.insert(measure_share(*old_buddy, /*depth=*/1));
+  }
+  EXPECT_EQ(shares, (std::set<double>{0, 1}));
 }
 
 TEST_F(CloneReadTest, SlowerMemberGetsFewerReads) {
   set_disk_conditions(*old_buddy, {.minimum_latency = 20ms, .maximum_latency = 20ms});
-  EXPECT_LT(measure_share(*old_buddy, 8), 0.2);
+  EXPECT_LT(measure_share(*old_buddy), 0.2);
 }
 
 TEST_F(CloneReadTest, IncompleteBuddyAnswersNothing) {
@@ -94,18 +111,18 @@ TEST_F(CloneReadTest, IncompleteBuddyAnswersNothing) {
 TEST_F(CloneReadTest, PrimaryAnswersInPlaceOfAnUnreachableBuddy) {
   const Epoch epoch = get_epoch();
   partition_processes(*clone_primary, *old_buddy);
-  EXPECT_LT(verify_clone(8), 1200ms);
+  EXPECT_LT(verify_clone(), 1200ms);
   EXPECT_EQ(get_epoch(), epoch);
 }
 
 TEST_F(CloneReadTest, DamagedBlocksOfTheBuddyAreNeverReturned) {
   cluster->add_bad_sectors(*old_buddy, 10'000);
-  verify_clone(8);
+  verify_clone();
 }
 
 TEST_F(CloneReadTest, ReadsContinueWhileTheBuddyBecomesThePrimary) {
   old_primary->shut_down();
-  for (int count = 0; count < 50; ++count) EXPECT_LT(verify_clone(8), 500ms);
+  for (int count = 0; count < 50; ++count) EXPECT_LT(verify_clone(), 500ms);
   EXPECT_EQ(&get_primary(), old_buddy);
 }
 
