@@ -52,6 +52,7 @@ void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
   }
   std::erase_if(postponement_end_times_, [now](const auto& entry) { return now >= entry.second; });
   make_rebuild_space(now);
+  for (const VolumeId id : temporary_mover_.update(now)) on_move_started_(id);
   // Each move ends with a replay of its own.
   const bool is_recovery_active = disks_.is_mass_outage() || urgent_fill_count > moves_.size();
   if (is_recovery_active) next_update_time_ = now + kDelayAfterRecovery;
@@ -80,7 +81,7 @@ void Rebalancer::set_space_needed(VolumeId volume, bool is_needed) {
 
 std::optional<Move> Rebalancer::find_move(VolumeId volume) const {
   const auto entry = moves_.find(volume);
-  return entry == moves_.end() ? std::nullopt : std::optional(entry->second.move);
+  return entry == moves_.end() ? temporary_mover_.find_move(volume) : entry->second.move;
 }
 
 void Rebalancer::end_move(VolumeId volume) {
@@ -266,20 +267,9 @@ void Rebalancer::move_volume_to(const Disk& target) {
 bool Rebalancer::may_move(const Volume& volume, const Disk& source, const Disk& target) const {
   const std::string_view preferred_zone = context_.get_preferred_zone(volume);
   return is_movable(volume) && !volume.is_member(target.id) && can_receive(target.id) &&
-         keeps_separation(volume, source, target) &&
+         keeps_separation(context_.get_state(), volume, source, target) &&
          (source.server->zone != preferred_zone || target.server->zone == preferred_zone) &&
          context_.get_reservable_bytes(target.id, &volume) >= volume.get_reserved_bytes();
-}
-
-bool Rebalancer::keeps_separation(const Volume& volume, const Disk& outgoing_disk,
-                                  const Disk& target) const {
-  const Disk& partner = *context_.get_state().disks.find(volume.get_other_member(outgoing_disk.id));
-  const auto get_separation = [&](const Disk& disk) {
-    return std::pair(disk.server->zone_index != partner.server->zone_index,
-                     disk.server->rack_index != partner.server->rack_index);
-  };
-  return are_independent(target, partner) &&
-         get_separation(target) >= get_separation(outgoing_disk);
 }
 
 // One copy moves at a time, so that no more of them move than the rebuild needs.
@@ -342,7 +332,7 @@ void Rebalancer::move_volume_from(const Disk& source) {
     const Volume& volume = *state.volumes.find(id);
     if (!is_movable(volume) || get_utilized_bytes(volume) == 0) continue;
     for (const Disk* target : targets) {
-      if (keeps_separation(volume, source, *target) &&
+      if (keeps_separation(state, volume, source, *target) &&
           context_.get_reservable_bytes(target->id, &volume) >= volume.get_reserved_bytes())
         return start_move(volume, {source.id, target->id});
     }

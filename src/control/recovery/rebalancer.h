@@ -10,7 +10,7 @@
 
 #include "control/recovery/load_shedder.h"
 #include "control/recovery/return_queue.h"
-#include "control/recovery/volume_plan.h"
+#include "control/recovery/temporary_copy_mover.h"
 
 namespace buddy {
 
@@ -75,8 +75,6 @@ class Rebalancer {
   // Whether the copy on `source` may move to `target` only to even something out.
   bool may_move(const Volume& volume, const Disk& source, const Disk& target) const;
   void shed_load(MonotonicTime now);
-  // Whether `target` is as far from the other member of `volume` as `outgoing_disk` is.
-  bool keeps_separation(const Volume& volume, const Disk& outgoing_disk, const Disk& target) const;
   void make_rebuild_space(MonotonicTime now);
   // The disk that is closest to having space for `volume`, or null if none can get enough.
   const Disk* choose_disk_to_clear(const Volume& volume) const;
@@ -90,6 +88,7 @@ class Rebalancer {
   std::map<DiskId, PendingChange> pending_changes_;
   ReturnQueue swaps_{std::bind_front(&RecoveryContext::get_load_level, &context_)};
   LoadShedder shedder_{context_, disks_, std::bind_front(&Rebalancer::may_move, this)};
+  TemporaryCopyMover temporary_mover_{context_, disks_};
   VolumeId shed_volume_{};
   MonotonicTime next_update_time_;
   std::set<VolumeId> volumes_without_space_;

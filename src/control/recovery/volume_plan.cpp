@@ -420,6 +420,10 @@ class VolumePlanner {
         return plan_step(PlanStep::kReconfigure, survivor, replacement, FillPriority::kDrain);
       }
     }
+    if (hints_.move && hints_.move->from == buddy && !is_reserved(buddy) &&
+        can_pair(survivor, hints_.move->to) && !is_excluded(hints_.move->to)) {
+      return plan_step(PlanStep::kReconfigure, survivor, hints_.move->to, FillPriority::kDrain);
+    }
     SequenceRanges ranges = get_single_copy_ranges(buddy);
     const bool is_urgent = !ranges.empty() || has_too_many_copies();
     for (const Copy& copy : volume_.copies) {
@@ -603,6 +607,17 @@ class VolumePlanner {
 };
 
 }  // namespace
+
+bool keeps_separation(const ClusterState& state, const Volume& volume, const Disk& outgoing_disk,
+                      const Disk& target) {
+  const Disk& partner = *state.disks.find(volume.get_other_member(outgoing_disk.id));
+  const auto get_separation = [&](const Disk& disk) {
+    return std::pair(disk.server->zone_index != partner.server->zone_index,
+                     disk.server->rack_index != partner.server->rack_index);
+  };
+  return are_independent(target, partner) &&
+         get_separation(target) >= get_separation(outgoing_disk);
+}
 
 VolumePlan plan_volume(const PlanInputs& inputs, const Volume& volume, const PlanHints& hints) {
   const auto plan_without = [&](std::span<const DiskId> excluded_disks) {

@@ -41,6 +41,10 @@ struct Move {
   DiskId to{};
 };
 
+// Whether `target` is as far from the other member of `volume` as `outgoing_disk` is.
+bool keeps_separation(const ClusterState& state, const Volume& volume, const Disk& outgoing_disk,
+                      const Disk& target);
+
 struct Pairing {
   DiskId proposer{};
   DiskId candidate{};

@@ -120,6 +120,38 @@ TEST_F(OvercommitTest, FillsUnevenlyTo85PercentAndThenLosesAZone) {
   expect_convergence();
 }
 
+TEST_F(OvercommitTest, TemporaryCopiesLeaveADiskBeforeItsOwnVolumesFillIt) {
+  start_sold_out_cluster(/*server_count=*/9);
+  const auto set_rebalancing = [this](bool is_enabled) {
+    proto::AdminRequest request;
+    request.mutable_update_settings()->set_is_rebalance_enabled(is_enabled);
+    ASSERT_TRUE(cluster->execute_request(request));
+  };
+  set_rebalancing(false);
+  for (const VolumeId id : volumes) ASSERT_TRUE(cluster->write_blocks(id, 0));
+  const SimulatedServer& server = cluster->get_servers()[1];
+  const std::vector<VolumeId> own_volumes = list_volumes_of(server);
+  size_t step_count = 0;
+  const auto grow_own_volume = [&] {
+    return grow_volume(own_volumes[step_count++ % own_volumes.size()]);
+  };
+  while (get_used_share(server) < 0.85) ASSERT_TRUE(grow_own_volume());
+  for (size_t index = 0; index < 9; index += 3)
+    cluster->isolate_process(cluster->get_servers()[index]);
+  cluster->run_for(5s);
+  set_rebalancing(true);
+  for (const VolumeId id : list_volumes_of(server)) {
+    if (std::ranges::count(own_volumes, id) > 0 || get_used_share(server) > 0.94) continue;
+    ASSERT_TRUE(grow_volume(id));
+  }
+  ASSERT_GT(get_used_share(server), 0.94);
+  // The data of its own volumes grows to 92% of the disk.
+  for (const size_t end_count = step_count * 92 / 85; step_count < end_count; cluster->run_for(1s))
+    ASSERT_TRUE(grow_own_volume());
+  EXPECT_LT(get_used_share(server), 0.96);
+  expect_convergence();
+}
+
 TEST_F(OvercommitTest, WritesLeaveADiskThatFillsWithoutRebalancing) {
   start_sold_out_cluster(/*server_count=*/6, /*is_rebalance_enabled=*/false);
   for (const VolumeId id : list_volumes_of(cluster->get_servers()[1])) {
