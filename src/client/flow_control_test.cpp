@@ -22,7 +22,7 @@ class FlowControlTest : public testing::Test {
   uint64_t send_parts(const std::function<Duration()>& get_round_trip) {
     const MonotonicTime now = host.get_time();
     uint64_t sent_bytes = 0;
-    while (attempts.size() < kMaxRequestsInFlight && control.check_window(request, now) &&
+    while (attempts.size() < queue_depth && control.check_window(request, now) &&
            control.get_pacing_delay(request, now) == 0s) {
       RequestPart part{
           .request = requests.begin(),
@@ -71,6 +71,7 @@ class FlowControlTest : public testing::Test {
   VolumeRequest& request = requests.front() = {
       .operation = Operation::kRead, .length_bytes = kMiB, .deadline = MonotonicTime::max()};
   std::deque<Attempt> attempts;
+  size_t queue_depth = kMaxRequestsInFlight;
   uint64_t link_bytes_per_second = 100 * kMiB;
   MonotonicTime link_free_time{};
   Duration max_queue_delay{};
@@ -124,6 +125,23 @@ TEST_F(FlowControlTest, AcceptsSlowestPromisedPath) {
               FlowControl::kOverloadLimits.min_bytes_per_second / 2);
   }
   EXPECT_EQ(attempts.size(), kMaxRequestsInFlight);
+}
+
+// The window of a guest with few requests in flight shrinks below its minimum rate, as on a starved
+// host.
+TEST_F(FlowControlTest, BurstAfterADecreaseGetsTheMinimumRate) {
+  request.length_bytes = kBlockBytes;
+  queue_depth = 1;
+  run_load(2s, 4ms);
+  // The requests of a guest that sends 12 per second overlap.
+  for (int count = 0; count < 36; ++count) {
+    queue_depth = attempts.size() + 1;
+    send_parts([] { return 250ms; });
+    world.run_for(83ms);
+    receive_replies();
+  }
+  queue_depth = 128;
+  EXPECT_GE(run_load(3s, 250ms) * link_bytes_per_second * 3, 128 * kBlockBytes);
 }
 
 TEST_F(FlowControlTest, UnusedWindowExpires) {
