@@ -200,7 +200,9 @@ void admit_empty_disks(SimulatedCluster& cluster) {
 bool finish_pending_requests(SimulatedCluster& cluster) {
   const auto is_idle = [&] { return cluster.get_administrator().is_idle(); };
   if (cluster.run_until(is_idle, kRequestTimeout / 2)) return true;
-  // The reply to a creation awaits the volume's start, which needs two active servers.
+  // The reply to a creation awaits the volume's start, which needs two active servers, and a
+  // member that the operator has admitted if its disk was replaced.
+  admit_empty_disks(cluster);
   size_t active_count = 0;
   std::vector<std::string> inactive_names;
   for (const auto& [name, server] : cluster.get_state().servers) {
