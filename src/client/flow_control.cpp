@@ -179,8 +179,13 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
   sample.max_timely_delay = std::clamp(base * 3 / 2, kMinBulkQueueDelay, kMaxBulkQueueDelay);
   bulk_reply_time_ = now;
   if (static_cast<double>(bulk_window_.get_size_bytes()) <
-      kDemandFactor * demand_.get_needed_bytes(mean_latency_))
-    sample.max_timely_delay = kQueueDelayBelowDemand;
+      kDemandFactor * demand_.get_needed_bytes(mean_latency_)) {
+    // A growing backlog would break the stall bound, so it yields only to an overload. A busy
+    // event loop has no capacity for that.
+    const bool has_backlog =
+        now > part.request->submit_time + kOverdueLatency && now >= busy_advice_expiry_;
+    sample.max_timely_delay = has_backlog ? kOverloadQueueDelay : kQueueDelayBelowDemand;
+  }
   if (reply.advice.is_contended != 0) {
     sample.max_window_bytes = std::min(
         kMaxContendedBytes + kContendedBytesPerMicrosecond * (base / 1us), kMaxBytesInFlight);

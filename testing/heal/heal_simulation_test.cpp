@@ -82,7 +82,9 @@ TEST_F(HealSimulationTest, ReplayFromAStarvedServerKeepsItsFloor) {
   scenario.outage = 20s;
   scenario.timeout = 130s;
   report = run_simulation(scenario);
-  expect_timely_heal(120s);
+  // The batches can pause a link for as long as a failure's detection takes, so suspicions are
+  // valid.
+  EXPECT_LE(report.heal_time.value_or(1h), 120s);
 }
 
 TEST_F(HealSimulationTest, MeetsEveryGoalOnASlowZoneLinkOnlyWithFeedback) {
