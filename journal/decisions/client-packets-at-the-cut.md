@@ -13,8 +13,8 @@ A packet trace of its 600 affected volumes showed these beyond the usual load, w
 | cause | packets |
 | --- | --- |
 | The survivors' probes of the holder's path: three frames of 9 KiB, and their acknowledgements | About 4,500 |
-| Handshakes with new buddies | About 10 for each of 350 |
-| Pings of primaries that await a new buddy, every 50 ms | Up to 60 per second and volume |
+| Handshakes with new buddies | An estimated 10 for each of about 300 |
+| Pings of primaries that await a new buddy, every 50 ms | Up to 60 per second and volume, estimated |
 | Pings of idle primaries after each route, and after the new leader's repetition of all routes | 3 per connection |
 
 The probe was also a round trip through that queue on every volume's critical path.
@@ -29,6 +29,12 @@ The stall is that of the affected volumes. Each row is one run on a busy machine
 | The [shared delay](slow-client.md) | 2.4 s | 3.0 s |
 | Pings back off, the idle traffic of a burst of routes is spread over seconds, and an unused silent link is not redialled | 2.1 s | 2.3 s |
 | No probe if most controllers find the partner's zone silent | 0.59 s | 0.67 s |
+
+In three alternating runs, the p99 was 4.5 to 5.0 s with `22416cad`, and 0.53 to 0.56 s with `a60b1567`. The longest stalls were 5.7 to 6.3 s and 0.62 to 0.65 s.
+The cut took one partner request per commit, instead of 1.9.
+
+What stands in the way of 0.26 s, the p99 without the packet limit: the requests of the first 0.25 s are all sent at once when the routes arrive, and the host has
+only twice its usual rate for them. On a connection with few requests, each reply also costs a separate acknowledgement, so the client sends 1.5 packets for each one that it receives.
 
 - **Wrong guess:** that the new connections were the main cost, since the hosts' counters showed only those.
 - One controller's notice is not enough to skip the probe. If only the leader's zone is cut from the holder's, the leader's neighbours would take the volumes.

@@ -19,8 +19,11 @@ for 15 s, and then 3,000. The simulator had missed the loop because its test had
 
 | build | connections opened | commits | partner requests | median stall | longest stall |
 | --- | --- | --- | --- | --- | --- |
-| `22416cad` | About 10,000 | 649 | 5,804 | 18 s | 55 s |
-| With the shared delay | Under 50 | 0 | 6 | 8 s | 21 s |
+| `22416cad` | 9,391 to 9,977 | 621 to 671 | 5,580 to 5,845 | 16 to 17 s | 52 to 55 s |
+| `a60b1567` | 300 to 422 | 0 | 3 to 18 | 7.7 to 8.2 s | 20 to 22 s |
+
+Those are three alternating runs of each on a busy machine. The connections include up to 12 per second of the drill's own status queries. The shared delay
+by itself, in one run, had no commit, 6 requests and a longest stall of 21 s.
 
 ## Options
 
@@ -33,3 +36,11 @@ for 15 s, and then 3,000. The simulator had missed the loop because its test had
 
 The floor alone left 6 and 8 needless commits in `StormTest.SlowClientCausesNoReconfigurationAndNoReconnectLoop`, whose delay begins at once. There the links time
 out before the first late answer arrives, and recover in any order. So a complaint about a silence also waits for four late round trips of the buddy. That leaves none.
+
+## What is left
+
+- The longest stall is 5 to 7 s above the 15 s of overload. The queue needs about 3 s to drain; the rest was not traced.
+- A delay that begins at once is reported until two late answers have arrived and the last timely one is 1 s old. The read-back of `zone-with-busy-client`, which
+  starts 900 volumes together, still causes about 2,000 partner requests and 4 commits, against 3,100 and 136.
+- Only reconnects are limited. Each link's first connection, and one immediate attempt after a reset, are not.
+- Each thread of a process measures its own shared delay, and has its own connections.
