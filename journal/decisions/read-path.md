@@ -72,6 +72,13 @@ Each row removes one change from the whole, or changes its constant. The whole h
 On tmpfs, the whole is 1.72 times as fast for reads through vhost-user-blk, and 1.30 times for writes. Over NBD it changes nothing there, nor at depths 1
 and 32 on the disk.
 
+The first version (`916f4879`) also used the thread on tmpfs, where io_uring passes every read to a worker anyway. That gave one vhost-user-blk guest 12%, but
+cost the measure `scaling` 5 to 24% with 6 or 12 loops: 608,000 and 621,000 reads/s on six servers, against 738,000 and 804,000. So the thread now serves only
+files that support `RWF_NOWAIT`. Many loops on real disks could not be measured, because the machine has one disk.
+
+These gave no gain beyond the noise of 0.07, for 1 MiB reads through either front end: large sends in kernel workers (0.79 over NBD), 2 MiB of channel
+backlog, and two completions per iteration.
+
 ## Zeroing with QEMU
 
 `qemu-io` needs 8.4 s to zero 500 GB, and libnbd 0.36 s. A trace of QEMU 7.2 shows that it cuts each zeroing into requests of 32 MiB, and awaits each before

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <chrono>
@@ -26,6 +27,14 @@ using FileStatus = struct statx;
 // Asking for a timestamp too would make the kernel update it, and the inode, at the next write.
 bool read_status(const std::string& path, FileStatus& status) {
   return statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_SIZE, &status) == 0;
+}
+
+// Otherwise, as on tmpfs, io_uring passes every read to a worker thread by itself. The read lies
+// beyond the end of every file, so it does not reach the device.
+bool supports_nonblocking_reads(const FileDescriptor& file) {
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  const iovec vector{block.data(), block.size()};
+  return preadv2(file.get(), &vector, 1, off_t{1} << 62, RWF_NOWAIT) == 0;
 }
 
 struct FileState {
@@ -57,6 +66,7 @@ struct FileState {
   std::string path;
   FileDescriptor descriptor;  // Closed when the File is destroyed.
   FileStatus status{};
+  bool has_nonblocking_reads = false;
   Result<> path_result;
   std::chrono::steady_clock::time_point path_check_time;
   uint64_t check_count = 0;
@@ -85,7 +95,7 @@ class Request : public std::enable_shared_from_this<Request> {
 
   void start() {
     const auto prepare = [this](io_uring_sqe* entry) { prepare_entry(entry); };
-    if (parameters_.action == Action::kRead) {
+    if (parameters_.action == Action::kRead && file_->has_nonblocking_reads) {
       file_->ring.start_read(operation_, shared_from_this(), prepare);
     } else {
       file_->ring.start(operation_, shared_from_this(), prepare);
@@ -244,7 +254,9 @@ Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& pa
   RETURN_IF_ERROR(sync_parent_directory(path));
   FileStatus status{};
   if (!read_status(path, status)) return make_file_error("examine", path);
-  return std::make_unique<DirectFile>(FileState{ring, path, std::move(file), status});
+  const bool has_nonblocking_reads = supports_nonblocking_reads(file);
+  return std::make_unique<DirectFile>(
+      FileState{ring, path, std::move(file), status, has_nonblocking_reads});
 }
 
 }  // namespace buddy
