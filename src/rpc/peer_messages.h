@@ -35,7 +35,8 @@ struct PeerHeartbeat {
   uint16_t unreserved_window_size = 0;
   uint8_t needs_link = 0;
   uint8_t requests_polling = 0;  // See kPollingFlag.
-  uint16_t space_shortage = 0;   // A SpaceShortage.
+  uint8_t space_shortage = 0;    // A SpaceShortage.
+  uint8_t is_network_slow = 0;   // See proto::Heartbeat.
 };
 
 // Primary to buddy: continue `epoch` on this channel.

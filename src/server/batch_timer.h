@@ -7,6 +7,7 @@
 
 #include "health/stall_bound.h"
 #include "rpc/control.pb.h"
+#include "rpc/timing.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -17,6 +18,9 @@ namespace buddy {
 // - While reports of waiting volumes are unanswered, so that batches grow with the leader's
 // backlog.
 // - Just after the leader has announced one, because links fail and prepares finish one at a time.
+//
+// While the path to the leader is late, the server's host or network is short of capacity, so a
+// batch waits for kHeartbeatInterval.
 class BatchTimer {
  public:
   BatchTimer(Runtime& runtime, std::function<void()> send_batch)
@@ -45,8 +49,13 @@ class BatchTimer {
   void handle_message(const proto::ControllerMessage& message) {
     mass_failover_end_time_ =
         message.is_mass_failover() ? runtime_.get_time() + kMassFailoverPeriod : MonotonicTime();
+    if (message.echoed_time() != 0) record_echo(MonotonicTime(Duration(message.echoed_time())));
     has_unanswered_requests_ = false;
-    if (std::exchange(has_unanswered_reports_, false)) expedite();
+    if (std::exchange(has_unanswered_reports_, false) && !is_path_late()) expedite();
+  }
+  // A recent round trip to the leader, or 0 without a sample.
+  Duration get_round_trip() const {
+    return runtime_.get_time() < sample_expiry_ ? round_trip_ : 0s;
   }
   // The leader's backlog also delays its announcement, so a late reply counts as one.
   bool is_mass_failover() const {
@@ -62,9 +71,21 @@ class BatchTimer {
   // Outlasts a report's time in the leader's queue. The next message may end it sooner.
   static constexpr Duration kMassFailoverPeriod = 5s;
   static constexpr Duration kMassFailoverDelay = 30ms;
+  // Outlasts the interval between the refusals of a repeated report.
+  static constexpr Duration kSampleLifetime = 2 * kReportRepeatInterval;
 
+  void record_echo(MonotonicTime echoed_time) {
+    const MonotonicTime now = runtime_.get_time();
+    const Duration round_trip = now - std::clamp(echoed_time, now - kStallBound, now);
+    // The samples of a queue vary, so a shorter one replaces the last only if it is late too.
+    if (round_trip < std::min(get_round_trip(), kMaxRoundTrip)) return;
+    round_trip_ = round_trip;
+    sample_expiry_ = now + kSampleLifetime;
+  }
+  bool is_path_late() const { return get_round_trip() > kMaxRoundTrip; }
   Duration get_delay() const {
     if (has_unanswered_reports_) return kMaxReplyDelay;
+    if (is_path_late()) return kHeartbeatInterval;
     return is_mass_failover() ? kMassFailoverDelay : 0s;
   }
 
@@ -75,6 +96,8 @@ class BatchTimer {
   // Of the oldest unanswered request.
   MonotonicTime request_time_{};
   MonotonicTime mass_failover_end_time_{};
+  Duration round_trip_{};
+  MonotonicTime sample_expiry_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

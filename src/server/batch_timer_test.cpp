@@ -22,5 +22,24 @@ TEST(BatchTimerTest, LateReplyCountsAsAMassFailoverUntilItArrives) {
   EXPECT_FALSE(timer.is_mass_failover());
 }
 
+TEST(BatchTimerTest, LateRoundTripDelaysBatchesUntilItExpires) {
+  SimulatedWorld world;
+  SimulatedHost& host = world.add_host("server");
+  int batch_count = 0;
+  BatchTimer timer(host, [&] { ++batch_count; });
+  for (const Duration round_trip : {500ms, 1ms}) {
+    proto::ControllerMessage message;
+    message.set_echoed_time((host.get_time() - round_trip).time_since_epoch().count());
+    timer.handle_message(message);
+  }
+  EXPECT_EQ(timer.get_round_trip(), 500ms);
+  timer.start();
+  world.run_for(kHeartbeatInterval / 2);
+  EXPECT_EQ(batch_count, 0);
+  world.run_for(2s);
+  EXPECT_EQ(batch_count, 1);
+  EXPECT_EQ(timer.get_round_trip(), 0s);
+}
+
 }  // namespace
 }  // namespace buddy

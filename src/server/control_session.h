@@ -45,6 +45,8 @@ class ControlSession {
   // Ends that delay for the current batch.
   void expedite_batch();
   bool is_mass_failover() const { return batch_timer_.is_mass_failover(); }
+  // See BatchTimer::get_round_trip.
+  Duration get_round_trip() const { return batch_timer_.get_round_trip(); }
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
   void send_revocations(const proto::KeyRecords& records) {

@@ -218,6 +218,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
       heartbeat.set_file_system_free_bytes(space.free_bytes);
     heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
                                   !is_bug_seeded("lagging_disk_is_candidate"));
+    heartbeat.set_is_network_slow(links_.is_network_slow());
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
     heartbeat.set_has_unanswered_report(
         heartbeat.lacks_leader() &&
@@ -313,7 +314,7 @@ void DiskService::run_periodic_work() {
   spare_space_.update();
   update_fill_port();
   revocations_.update(runtime_.get_time(), control_.get_session() != 0);
-  links_.update_connections();
+  links_.update_connections(control_.get_round_trip());
   replicas_.activate_next_lineages();
   poll_sweep_.start_paced_sweep();
   control_.send_heartbeat();

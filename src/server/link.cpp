@@ -15,6 +15,8 @@ constexpr Duration kUnusedTimeout = 10s;
 constexpr Duration kIdlePingInterval = 500ms;
 // The controllers check for a silent zone at different times, and with adaptive timeouts.
 constexpr Duration kZoneNoticeTimeout = 100ms;
+// Lagging links would otherwise get twice the pings of idle ones, which keeps their queue full.
+constexpr Duration kSlowPingInterval = 1s;
 
 // The higher disk waits longer, so that the two sides' pings do not cross.
 Duration get_idle_interval(DiskId disk, DiskId peer) {
@@ -160,7 +162,8 @@ void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   heartbeat.condition = static_cast<uint16_t>(context_.condition);
   heartbeat.unreserved_window_size = static_cast<uint16_t>(std::min<uint64_t>(
       context_.unreserved_window_bytes / context_.count_links() / kMaxRequestBytes, UINT16_MAX));
-  heartbeat.space_shortage = to_integer(context_.space_shortage);
+  heartbeat.space_shortage = static_cast<uint8_t>(context_.space_shortage);
+  heartbeat.is_network_slow = context_.is_network_slow ? 1 : 0;
   heartbeat.needs_link = is_needed() ? 1 : 0;
   send_frame(PeerHeartbeat::kType, encode_struct(heartbeat), std::move(padding), Priority::kUrgent);
 }
@@ -191,6 +194,10 @@ void Link::add_wait_count(int count) {
 
 MonotonicTime Link::get_last_receive_time() const {
   return connection_ ? connection_->get_channel().get_last_receive_time() : MonotonicTime::min();
+}
+
+Duration Link::get_min_ping_interval() const {
+  return context_.is_network_slow || is_peer_network_slow_ ? kSlowPingInterval : 0s;
 }
 
 void Link::handle_health_change() {
@@ -269,6 +276,7 @@ void Link::close_connection() {
 void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   if (heartbeat.needs_link != 0) last_needed_time_ = context_.runtime.get_time();
   if (heartbeat.requests_polling != 0) context_.runtime.start_polling();
+  is_peer_network_slow_ = heartbeat.is_network_slow != 0;
   peer_space_shortage_ = SpaceShortage{heartbeat.space_shortage};
   unreserved_window_.set_limit(heartbeat.unreserved_window_size * kMaxRequestBytes);
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
@@ -277,7 +285,7 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
     const PeerHeartbeat echo{.echoed_number = heartbeat.ping_number,
                              .echoed_time = heartbeat.ping_time};
     // One exchange then measures the link for both sides.
-    if (monitor_.is_sample_older_than(kIdlePingInterval / 2)) {
+    if (monitor_.is_sample_older_than(std::max(kIdlePingInterval / 2, get_min_ping_interval()))) {
       send_with_ping(echo);
     } else {
       send_heartbeat(echo);

@@ -23,6 +23,8 @@ struct LinkContext {
   size_t controller_count = 0;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   SpaceShortage space_shortage = SpaceShortage::kNone;
+  // See Heartbeat.is_network_slow. LinkTable sets it.
+  bool is_network_slow = false;
   // The sum of the limits that the peers get for their UnreservedWindow, in equal parts.
   uint64_t unreserved_window_bytes = 0;
   std::function<size_t()> count_links;  // LinkTable sets it.
@@ -108,6 +110,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   MonotonicTime get_last_receive_time() const override;
   void send_ping() override { send_with_ping({}); }
   void handle_health_change() override;
+  Duration get_min_ping_interval() const override;
 
   bool is_needed() const { return !handle_.expired(); }
   void send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes = 0);
@@ -143,6 +146,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   MonotonicTime zone_notice_deadline_ = MonotonicTime::min();
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
   SpaceShortage peer_space_shortage_ = SpaceShortage::kNone;
+  bool is_peer_network_slow_ = false;
   UnreservedWindow unreserved_window_{context_.runtime};
   int wait_count_ = 0;
   std::weak_ptr<PeerLink> handle_;

@@ -12,6 +12,7 @@ LinkTable::LinkTable(LinkContext context, const AddressBook& addresses)
   context_.count_links = [this] { return get_link_count(); };
   // The fault may affect idle links too, and a failover is about to choose among them.
   context_.on_impaired = [this] {
+    if (context_.is_network_slow) return;
     for (const auto& [peer, link] : links_) link->probe_peer();
   };
 }
@@ -37,6 +38,18 @@ bool LinkTable::has_only_shared_queue() const {
     has_lagging_link |= link->is_lagging();
   }
   return has_lagging_link;
+}
+
+bool LinkTable::is_own_queue_long(Duration leader_round_trip) const {
+  // A link also passes the queue at its peer's end, which may be longer.
+  const Duration explained_round_trip = kCongestionFactor * leader_round_trip;
+  if (explained_round_trip <= kMaxRoundTrip) return false;
+  const auto is_explained = [&](const auto& entry) {
+    const Link& link = *entry.second;
+    if (!link.is_reachable()) return leader_round_trip > kMaxRoundTrip;
+    return link.is_lagging() && link.get_round_trip() <= explained_round_trip;
+  };
+  return 2 * std::ranges::count_if(links_, is_explained) > std::ssize(links_);
 }
 
 Duration LinkTable::find_min_round_trip() const {
@@ -113,8 +126,16 @@ void LinkTable::accept_connection(std::unique_ptr<Connection> connection,
   link->adopt_connection(std::move(connection), hello);
 }
 
-void LinkTable::update_connections() {
+void LinkTable::update_connections(Duration leader_round_trip) {
   const MonotonicTime now = context_.runtime.get_time();
+  if (is_own_queue_long(leader_round_trip) && !is_bug_seeded("slow_network_is_ignored"))
+    slow_network_end_time_ = now + kStallBound;
+  // The links recover later than the path to the leader, because they have a backlog.
+  const auto is_impaired = [](const auto& entry) {
+    return entry.second->is_lagging() || !entry.second->is_reachable();
+  };
+  context_.is_network_slow = now < slow_network_end_time_ &&
+                             2 * std::ranges::count_if(links_, is_impaired) > std::ssize(links_);
   for (const auto& [peer, link] : links_) link->update_connection(addresses_.get(peer).address());
   std::erase_if(links_, [now](const auto& entry) { return entry.second->is_unused(now); });
 }
@@ -142,7 +163,7 @@ void LinkTable::report_link_health(proto::ServerMessage& message) const {
     return decode_report(request).is_stalled();
   };
   const bool are_all_lagging = std::ranges::none_of(message.partner_requests(), is_stalled) &&
-                               has_only_shared_queue() &&
+                               (context_.is_network_slow || has_only_shared_queue()) &&
                                !is_bug_seeded("pair_leaves_shared_queue");
   for (const auto& [peer, link] : links_) {
     if (!link->is_reachable()) {

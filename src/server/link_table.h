@@ -31,7 +31,9 @@ class LinkTable {
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
 
   // Call every kHeartbeatInterval.
-  void update_connections();
+  void update_connections(Duration leader_round_trip);
+  // See Heartbeat.is_network_slow.
+  bool is_network_slow() const { return context_.is_network_slow; }
 
   std::vector<DiskId> list_unreachable_peers() const;
   std::vector<DiskId> list_linked_peers() const;
@@ -41,6 +43,8 @@ class LinkTable {
   void report_link_health(proto::ServerMessage& message) const;
 
  private:
+  // Whether `leader_round_trip` explains the lag or the silence of most links.
+  bool is_own_queue_long(Duration leader_round_trip) const;
   // At least half of the other links have recently been late, and none is clearly faster.
   bool is_queue_shared(const Link& link) const;
   // Some links lag, such a queue explains all of them, and no peer reports a fault.
@@ -53,6 +57,7 @@ class LinkTable {
   const AddressBook& addresses_;
   std::map<DiskId, std::unique_ptr<Link>> links_;
   std::vector<std::shared_ptr<PeerLink>> partners_;
+  MonotonicTime slow_network_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

@@ -38,6 +38,10 @@ std::vector<const Disk*> sample_zone_disks(const LeaderContext& context, const D
 
 }  // namespace
 
+bool has_slow_network(const LeaderContext& context, const Disk& disk) {
+  return context.monitor.get_status(disk).is_network_slow;
+}
+
 bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& message) {
   int64_t silent_count = 0;
   return std::ranges::any_of(message.unreachable_peers(), [&](uint64_t peer) {
@@ -58,19 +62,25 @@ bool CandidateProbes::request_probes(const Disk& member, const Disk* candidate,
                                                   &proto::LinkReport::peer) > 0)) {
     return false;
   }
-  const bool is_large = state.disks.size() * state.disks.size() > kMaxFleetConnectionCount;
+  const bool is_slow = has_slow_network(context_, member);
+  // A lagging link suggests that the silent ones are queued too, and not partitioned.
+  const bool is_limited = is_slow ||
+                          std::ranges::any_of(message.links(), &proto::LinkReport::is_lagging) ||
+                          state.disks.size() * state.disks.size() > kMaxFleetConnectionCount;
   const bool has_probed_rack = now < next_request_time + kStallBound;
-  const bool probes_fleet = is_large && has_probed_rack && try_start_fleet_probe(member);
+  const bool probes_fleet =
+      is_limited && !is_slow && has_probed_rack && try_start_fleet_probe(member);
   next_request_time = now + (probes_fleet ? kStallBound : kReportRepeatInterval);
   const std::vector<const Disk*> zone_sample = sample_zone_disks(context_, member);
   std::vector<bool> is_server_probed(state.servers.size());
   int probed_count = 0;
   for (const Disk* disk : state.disks_by_index) {
     if (!are_independent(*disk, member) || !is_heard(context_, disk)) continue;
-    if (is_large) {
+    if (is_limited) {
       const bool is_near = disk->server->rack_index == member.server->rack_index ||
                            std::ranges::count(zone_sample, disk) > 0;
       if (!(probes_fleet || is_near) || is_server_probed[disk->server->index] ||
+          has_slow_network(context_, *disk) ||
           context_.monitor.get_status(*disk).condition != proto::CONDITION_HEALTHY) {
         continue;
       }

@@ -10,6 +10,8 @@ namespace buddy {
 // Bounds the entries of one report that a search for a candidate visits.
 inline constexpr size_t kMaxProbedDiskCount = 256;
 
+// See Heartbeat.is_network_slow.
+bool has_slow_network(const LeaderContext& context, const Disk& disk);
 // Whether the sender of `message` has several silent links to disks that the leader hears.
 bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& message);
 
@@ -19,7 +21,8 @@ bool is_partitioned(const LeaderContext& context, const proto::ServerMessage& me
 //
 // Unless the budget of connections lets every member do that at once, a member probes its own rack
 // and a sample of its zone first. If that fails, a few members at a time probe every server. They
-// take turns, and repeated probes leave half of the budget to first ones.
+// take turns, and repeated probes leave half of the budget to first ones. A member with a slow
+// network gets no turn, because each connection would lengthen the queue that delays its links.
 class CandidateProbes {
  public:
   CandidateProbes(LeaderContext& context, ServerSessions& sessions)

@@ -22,7 +22,7 @@ struct Quality {
 // A pair that one member could form. Lower is better, so equal pairs take turns after a failure.
 struct Option {
   Quality quality;
-  bool keeps_impaired_member = false;
+  int kept_impairment = 0;
   bool had_last_grant = false;
   uint32_t failure_rank = 0;
   bool replaces_partner = false;
@@ -88,6 +88,12 @@ bool is_link_acceptable(const Member& member, const Member& partner, const Membe
           !is_bug_seeded("unavailable_pair_declines_lagging_candidate"));
 }
 
+// How likely the fault is at the end of the report's author. The partners of a slow rack have
+// several impaired links too, but only its own servers have mostly such links.
+int rate_impairment(const MemberReport& report) {
+  return report.is_network_congested ? 2 : report.has_several_impaired_links ? 1 : 0;
+}
+
 // The best pair that `member` can form, if that is better than the current one.
 std::optional<Option> find_best_option(const Member& member, const Member& partner,
                                        const MemberReport& report, bool is_partner_lost,
@@ -101,14 +107,14 @@ std::optional<Option> find_best_option(const Member& member, const Member& partn
   const auto consider = [&](Candidate candidate, bool replaces_partner) {
     if (candidate.failure_rank != 0)
       candidate.health = std::max(candidate.health, Health::kDegraded);
-    const Option option{rate_pair(view_as_primary(member, partner), candidate),
-                        replaces_partner && report.has_several_impaired_links &&
-                            !is_bug_seeded("other_links_are_ignored"),
-                        member.had_last_grant && !is_bug_seeded("members_take_no_turns"),
-                        candidate.failure_rank,
-                        replaces_partner,
-                        member.health,
-                        !member.is_primary};
+    const Option option{
+        rate_pair(view_as_primary(member, partner), candidate),
+        replaces_partner && !is_bug_seeded("other_links_are_ignored") ? rate_impairment(report) : 0,
+        member.had_last_grant && !is_bug_seeded("members_take_no_turns"),
+        candidate.failure_rank,
+        replaces_partner,
+        member.health,
+        !member.is_primary};
     const bool is_better =
         rate_pair(view_as_primary(member, silent_partner), candidate) < current_quality;
     if (is_better && (!best || option < *best)) best = option;
@@ -136,8 +142,8 @@ bool must_preempt_impaired_proposer(const Situation& situation) {
   const bool is_urgent =
       situation.has_client_backlog ||
       (report.pair.has_epoch_ended && report.pair.partner_health == Health::kDegraded);
-  return is_urgent && !report.has_several_impaired_links && situation.other.report &&
-         situation.other.report->has_several_impaired_links &&
+  return is_urgent && situation.other.report &&
+         rate_impairment(report) < rate_impairment(*situation.other.report) &&
          !is_bug_seeded("impaired_proposer_keeps_its_grant");
 }
 
@@ -306,6 +312,16 @@ bool is_other_absent(const Situation& situation) {
   return !situation.other.is_heard ||
          (is_accused && situation.sender.is_complete && situation.other.is_heartbeat_overdue &&
           !is_bug_seeded("heartbeats_corroborate_nothing"));
+}
+
+bool has_other_better_links(const Situation& situation) {
+  const MemberReport& report = get_sender_report(situation);
+  const std::optional<MemberReport>& other = situation.other.report;
+  return report.is_network_congested && report.pair.client_health == Health::kHealthy &&
+         situation.other.is_complete && other && !other->is_network_congested &&
+         !other->pair.is_restarted && other->replacement &&
+         other->replacement->health == Health::kHealthy && other->replacement->failure_rank == 0 &&
+         !is_bug_seeded("impaired_member_searches");
 }
 
 bool is_pair_serving(const Situation& situation) {

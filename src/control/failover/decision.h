@@ -121,6 +121,10 @@ Duration compute_witness_delay(Situation situation);
 // If true, choose_configuration ignores the other member's report, its attempt and had_last_grant.
 bool is_other_absent(const Situation& situation);
 
+// Most links of the sender are impaired, but the other member has a healthy replacement for it.
+// That member goes first, so a search by the sender would be in vain.
+bool has_other_better_links(const Situation& situation);
+
 // The current pair serves writes, so a change is optional.
 bool is_pair_serving(const Situation& situation);
 

@@ -216,8 +216,11 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   report.partner_failure_rank = finder.get_failure_rank(other);
   Situation situation = describe_situation(volume, sender, report);
   // Probes add to a congestion, so a serving pair causes none until it has a backlog.
-  const bool must_leave_slow_link = situation.has_client_backlog && finder.requires_timely_link();
+  const bool is_sender_slow = has_slow_network(context_, sender);
+  const bool must_leave_slow_link =
+      situation.has_client_backlog && finder.requires_timely_link() && !is_sender_slow;
   const bool awaits_probes = may_replace && (report.pair.is_stalled() || must_leave_slow_link) &&
+                             !has_other_better_links(situation) &&
                              finder.request_probes(probes_, replacement);
   const Disk* directed = find_directed_candidate(volume, sender);
   if (directed != nullptr) situation.directive = {finder.rate_disk(*directed), directed != &other};
@@ -240,6 +243,11 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   if (decision != Decision::kKeep) {
     return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation),
                   is_serving};
+  }
+  // The planner tries again after its back-off. The first refusal may only be due to a heal.
+  if (directed != nullptr && (is_sender_slow || has_slow_network(context_, *directed)) &&
+      context_.runtime.get_time() >= directives_.at(volume.id).start_time + kReportRepeatInterval) {
+    directives_.erase(volume.id);
   }
   if (may_replace && replacement == nullptr && report.pair.partner_health != Health::kHealthy) {
     if (situation.sender.is_complete && !report.pair.is_restarted && !finder.requires_timely_link())

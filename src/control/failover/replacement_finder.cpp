@@ -53,8 +53,10 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
       request_(request),
       message_(message),
       is_member_complete_(!volume.has_started() || volume.is_complete(member.id)) {
-  if (is_limited_by_partition(context, message))
+  if (is_limited_by_partition(context, message) ||
+      (has_slow_network(context, member) && !message.links().empty())) {
     linked_disks_ = list_linked_disks(context, message);
+  }
   if (!context.monitor.get_status(partner_).is_reachable || is_bug_seeded("congestion_is_ignored"))
     return;
   const auto is_alive = [&context](uint64_t peer) {
@@ -126,8 +128,12 @@ const Disk* ReplacementFinder::find_usable_disk() const {
 bool ReplacementFinder::request_probes(CandidateProbes& probes, const Disk* replacement) const {
   if (!linked_disks_)
     return replacement != nullptr && probes.request_probes(member_, replacement, message_);
-  const bool is_usable = replacement != nullptr && !is_reported_faulty(*replacement) &&
-                         !is_limited_by_space(context_, volume_, *replacement);
+  // A new link of a member with a slow network would be no faster.
+  const bool is_usable =
+      replacement != nullptr &&
+      (!is_reported_faulty(*replacement) ||
+       (has_slow_network(context_, member_) && get_failure_rank(*replacement) == 0)) &&
+      !is_limited_by_space(context_, volume_, *replacement);
   return may_join_empty() && !is_usable && probes.request_probes(member_, nullptr, message_);
 }
 

@@ -61,7 +61,7 @@ class ReplacementFinder {
   const proto::ServerMessage& message_;
   const bool is_member_complete_;
   // Set if an empty buddy must be one of these, because a partition may hide any number of others,
-  // or because of requires_timely_link().
+  // because the member's network is slow, or because of requires_timely_link().
   std::optional<std::vector<const Disk*>> linked_disks_;
   int64_t lagging_link_count_ = 0;
   bool has_several_impaired_links_ = false;

@@ -22,6 +22,7 @@ void ServerSessions::open_session(const Disk& disk, ConnectionId connection, boo
   close_session(disk);
   sessions_.resize(context_.state.disks.size());
   Session& session = *(sessions_[disk.index] = std::make_unique<Session>());
+  session.disk = &disk;
   session.connection = connection;
   disks_by_connection_[connection] = &disk;
   const ClusterState& state = context_.state;
@@ -175,6 +176,10 @@ void ServerSessions::flush_outboxes() {
 void ServerSessions::flush_outbox(Session& session) {
   *session.outbox->mutable_position() = get_log_position(context_.state);
   if (context_.work.is_mass_failover()) session.outbox->set_is_mass_failover(true);
+  if (const auto& entry = context_.monitor.get_entry(*session.disk); entry.status.is_reachable) {
+    session.outbox->set_echoed_time(entry.status.heartbeat_sent_time +
+                                    (context_.runtime.get_time() - entry.receive_time).count());
+  }
   context_.connections.send_message(session.connection, FrameType::kControllerMessage,
                                     *std::exchange(session.outbox, nullptr));
 }

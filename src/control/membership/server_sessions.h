@@ -44,6 +44,7 @@ class ServerSessions {
 
  private:
   struct Session {
+    const Disk* disk = nullptr;
     ConnectionId connection{};
     AddressTracker addresses;
     // Set only while the session is in pending_indexes_.

@@ -87,8 +87,8 @@ TEST_F(SlowRackTest, MembersOfASlowHostOpenFewConnections) {
     }
   }
   EXPECT_TRUE(run_load(/*second_count=*/6));
-  check_known_miss(new_connections.size(), size_t{kServerCount}, /*max_ratio=*/8,
-                   "a member without a timely link probes every server");
+  check_known_miss(new_connections.size(), size_t{kServerCount}, /*max_ratio=*/3,
+                   "a member without a timely link probes every server until its partner reports");
 }
 
 }  // namespace
