@@ -256,7 +256,7 @@ void Leader::send_settings(const Disk& disk) {
   outliers_.complete_settings(disk, settings);
   const std::string bytes = settings.SerializeAsString();
   if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;
-  for (const DiskId partner : partners) sessions_.add_address(disk, partner);
+  for (const uint64_t partner : settings.partners()) sessions_.add_address(disk, DiskId{partner});
   *sessions_.get_outbox(disk).mutable_settings() = std::move(settings);
 }
 

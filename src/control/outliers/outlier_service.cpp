@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kReportLifetime = 3s;
 constexpr uint32_t kMinTestWritesPerSecond = 20;
 constexpr uint32_t kMaxTestWritesPerSecond = 400;
+// The comparison ignores the worst link of each server.
+constexpr int64_t kMinTestLinkCount = 2;
 constexpr size_t kMaxListedServers = 5;
 // By OutlierState and by proto::Indicator.
 constexpr std::array kStateNames = {"normal", "outlier", "suspect", "testing"};
@@ -234,8 +236,27 @@ void OutlierService::complete_settings(const Disk& disk, proto::ServerSettings& 
   const OutlierTracker::Server& server = tracker_.get_server(disk.server->index);
   if (server.is_suspect()) *settings.mutable_suspicion() = server.deviation;
   settings.set_is_link_test_enabled(server.state == OutlierState::kTesting);
+  if (settings.is_link_test_enabled()) add_test_partners(disk, settings);
   if (disk.index < disks_.size())
     settings.set_test_writes_per_second(disks_[disk.index].test_writes_per_second);
+}
+
+// A suspect has no volumes that keep links open. In a large zone beside small ones it may have no
+// partners either, or they may be absent.
+void OutlierService::add_test_partners(const Disk& disk, proto::ServerSettings& settings) const {
+  const auto is_usable = [&](const Disk& peer) {
+    return are_independent(disk, peer) && find_performance(peer) != nullptr &&
+           !tracker_.get_server(peer.server->index).is_suspect();
+  };
+  int64_t usable_count = std::ranges::count_if(
+      settings.partners(), [&](uint64_t id) { return is_usable(context_.get_disk(DiskId{id})); });
+  for (const Disk* peer : context_.state.disks_by_index) {
+    if (usable_count >= kMinTestLinkCount) return;
+    if (!is_usable(*peer) || std::ranges::count(settings.partners(), to_integer(peer->id)) > 0)
+      continue;
+    settings.add_partners(to_integer(peer->id));
+    ++usable_count;
+  }
 }
 
 void OutlierService::add_findings(proto::ClusterStatus& status) const {

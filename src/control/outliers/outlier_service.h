@@ -48,6 +48,7 @@ class OutlierService {
   OutlierTracker::Observation observe_server(const ServerRecord& server) const;
   void update();
   void extend_probation(const Disk& disk, const ServerComparison& comparison);
+  void add_test_partners(const Disk& disk, proto::ServerSettings& settings) const;
   void update_disk(const Disk& disk);
 
   LeaderContext& context_;

@@ -130,6 +130,23 @@ TEST_F(OutlierTest, VolumesLeaveLossyOrDelayedLinks) {
   }
 }
 
+// The other two zones have one server each, so one of the first zone's two has no partner.
+TEST_F(OutlierTest, SuspectWithoutPartnersPassesItsLinkTest) {
+  for (const size_t index : {0, 3}) {
+    ClusterOptions options{.server_count = 4};
+    options.settings.set_partner_count(2);
+    start_volumes(std::move(options), 8);
+    request_interval = 100ms;
+    const SimulatedServer& server = cluster->get_servers()[index];
+    set_link_conditions(server, {.minimum_delay = 5ms, .maximum_delay = 9ms});
+    ASSERT_TRUE(wait_for_ejection(server));
+    // The unused links close meanwhile.
+    run_load(45s);
+    set_link_conditions(server, {});
+    EXPECT_TRUE(run_load(90s, [&] { return count_memberships(server) > 0; }));
+  }
+}
+
 TEST_F(OutlierTest, VolumeLeavesTwoFaultyMembersByAFullCopy) {
   start_volumes({.server_count = 18}, 54);
   requests.push_back(volume);
