@@ -63,7 +63,7 @@ the second pair of runs. One host had one core, and was paused for 50 to 180 ms 
 Neither build showed the storm, so these runs do not prove that it is gone. The stalls vary too much to compare. In the run with 21.7 s, the median write
 still took 139 ms after the pauses. The cause was not established. No run had a wrong read, a lost write or a failed request.
 
-**Not fixed.** The number of partner requests is the same. The members of a slow host still probe every server, since they have no timely link. If every link is slow,
+**Not fixed by this change.** [A later one](overload-outlasts-its-cause.md) reproduced the feedback, and ended it. The number of partner requests is the same. The members of a slow host still probe every server, since they have no timely link. If every link is slow,
 members open half as many connections as before. Not tried: no probes while the other member is complete and reports healthy links. The client may not reach that member.
 
 **Tests.** `SlowRackTest.MembersWithALinkedCandidateOpenFewConnections` counts 41 connections, and 865 without the fix.

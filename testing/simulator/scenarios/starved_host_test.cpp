@@ -1,6 +1,6 @@
 // The servers of one machine share its processor time for packets, so the connections, pings and
 // reports that a delay causes lengthen that delay. See
-// journal/bugs/recovery/slow-rack-opens-every-link.md.
+// journal/bugs/recovery/overload-outlasts-its-cause.md.
 
 #include "simulator/scenarios/stall_fixture.h"
 
