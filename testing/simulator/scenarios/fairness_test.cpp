@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "client/base_delay.h"
+#include "client/flow_control.h"
 #include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -253,6 +254,21 @@ TEST_P(FairnessTest, SmallRequestsSaturateLink) {
   long_stall_cause = "ordinary requests yield only after a second";
   unequal_share_cause = "TCP shares a link by connection";
   EXPECT_GE(measure_overload(1s).tenant_mib_per_second, kUseGoal * 100);
+}
+
+// As in `buddy drill overload`, each busy volume's share is below the overload window's minimum
+// rate.
+TEST_P(FairnessTest, MinimumRatesOfOrdinaryVolumesExceedLink) {
+  start_volumes({20, Kind::kRead, kBlockBytes, 128});
+  limit_clients_uplink(tenant.volume_count * FlowControl::kOverloadLimits.min_bytes_per_second * 3 /
+                       4);
+  start_closed_loop();
+  cluster->run_for(8s);
+  const std::vector<Duration> latencies = measure_quiet_volumes(4s, 200);
+  std::cout << fmt::format("volume_count={} max_ms={:.1f}\n", tenant.volume_count,
+                           1e3 * to_seconds(latencies.back()));
+  check_known_miss<Duration>(latencies.back(), 250ms, 20,
+                             "a window cannot tell a queue from a longer path");
 }
 
 TEST_P(FairnessTest, FortyVolumesSaturateLinkOfLoadedMachines) {
