@@ -16,8 +16,9 @@ class CongestionWindow {
     Duration min_late_duration{};
     // Below this rate the window grows whatever the delay, which need not be a queue.
     uint64_t min_bytes_per_second = 0;
-    // It then grows quickly, which the stall bound needs, and which lengthens a short queue.
-    bool doubles_below_min_rate = false;
+    // Up to this size it then doubles, which the stall bound needs. Without this limit, the windows
+    // of many volumes would follow the latency of their own queue.
+    uint64_t restart_bytes = 0;
     // An unused window decays to this size.
     uint64_t initial_bytes = 0;
     // By this much a client's windows together may be exceeded, unless they are congested. An

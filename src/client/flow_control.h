@@ -24,7 +24,7 @@ class FlowControl {
   // minimum rate, a guest's 128 one-block requests take 2 s of the stall bound.
   static constexpr CongestionWindow::Limits kOverloadLimits{.min_late_duration = 1s,
                                                             .min_bytes_per_second = 256 * kKiB,
-                                                            .doubles_below_min_rate = true,
+                                                            .restart_bytes = 64 * kKiB,
                                                             .initial_bytes = 32 * kKiB,
                                                             .client_burst_bytes = kMiB,
                                                             .headroom_bytes = 2 * kMiB};

@@ -267,7 +267,7 @@ TEST_P(FairnessTest, MinimumRatesOfOrdinaryVolumesExceedLink) {
   const std::vector<Duration> latencies = measure_quiet_volumes(4s, 200);
   std::cout << fmt::format("volume_count={} max_ms={:.1f}\n", tenant.volume_count,
                            1e3 * to_seconds(latencies.back()));
-  check_known_miss<Duration>(latencies.back(), 250ms, 20,
+  check_known_miss<Duration>(latencies.back(), 250ms, 10,
                              "a window cannot tell a queue from a longer path");
 }
 
