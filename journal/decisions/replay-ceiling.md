@@ -55,3 +55,27 @@ The replay behind 220 to 320 ms now takes 73 s. The flow accepts a band of delay
 - "About 0 B remaining": a replay's size was fixed at its start. After a short outage, the temporary buddy has not yet reported it, and each log entry counts as one block. That also removed the deadline's floor.
   This cause is from reading the code, and a unit test shows it. The original run was not repeated.
 - "18 minutes" for a heal of 5: the estimate took a crawling flow's rate, although its floor would have ended it by the deadline.
+
+## On separate machines
+
+With a tenth of the fleet and a cut of 15 s, two runs before this change had 275 and 2,284 volumes left after 50 s. Two runs after it healed in 48 s. The p99 was unchanged within its noise.
+
+## What is left is the store's cleaning
+
+With seed 171 at `66dd06b4`, 29 of 35 cases met every goal, and all cases on links did. Four misses were on disks, and two on processors.
+
+**Wrong guess, in [calm-heal.md](calm-heal.md): that the miss on processors is the replay's start.** A trace of each server's use showed 2,500 to 3,500 disk reads within half a second on the *sources*, at 60 to 85% of their processors,
+while the replay ran at 2 to 3 MB/s. They come while temporary copies are released, and are probably the cleaner's, which read one block at a time. A slower replay only postponed them.
+
+The six cases ran again after the cleaner began to read its victims in long requests, and then without any cleaning pass. The store's writes had changed too, so the disks are calibrated differently. A cell is the p99 in ms, and over its goal.
+
+| case | `66dd06b4` | long reads | no cleaning |
+| --- | --- | --- | --- |
+| Processors 20%, long | 5.1; 1.30 | 3.8; 0.91 | 3.8 |
+| Processors 30%, mixed | 10.8; 1.03 | 7.2; 0.83 | 7.4 |
+| Disks 30%, 4 KiB | 3.5; 1.01 | 6.1; 0.95 | 2.6 |
+| Disks 30%, mixed | 41; 1.28 | 45; 1.02 | 5.6 |
+| Disks 70%, mixed | 164; 1.39 | 205; 1.16 | 18 |
+| Disks 20%, long | 7.2; 1.06 | 22.5; 2.04 | 10.2 |
+
+**The limit on disks is the cleaner,** whose passes are not spread over time, and which sets the fault-free p99 too. The replay of the long case already runs at its floor, and ends after 572 s.
