@@ -13,10 +13,10 @@ from budget_windows import LOWERING_SECONDS, WINDOW_SECONDS
 from check import STALL_BOUND_SECONDS
 from harness import wait_until
 from private_gateway import PrivateGateway
-from private_network import ROUTER_ADDRESS, run_tool
+from private_network import ROUTER_ADDRESS, measure_round_trip, run_tool
 from recorders import stop_recorders, wait_for_results
 from store_files import flip_bits
-from testbed import BUDGETS, ZONES
+from testbed import BUDGETS, GUEST_HOSTS, ZONES
 
 OUTAGE_SECONDS = 2.5
 # Longer than the stall bound, so that waiting for the heal breaks the bound.
@@ -327,6 +327,24 @@ def partition_clients_from_primary(testbed):
                                       testbed.get_hosts([volume["primary"]])):
         time.sleep(LONG_OUTAGE_SECONDS)
         assert testbed.cluster.get_volume(volume["name"])["primary"] == volume["buddy"]
+
+
+@register_fault
+def partition_slow_client_from_primary(testbed):
+    """The client has a shared delay of about 125 ms, which is within the stall bound's limit."""
+    host = GUEST_HOSTS[1]
+    with disable_rebalancing(testbed):
+        name = testbed.add_volume()
+        client = testbed.start_recorder(testbed.native_options, [name], "--rate", 8, "--workers", 1,
+                                        host=host)
+        primary_hosts = testbed.get_hosts([testbed.cluster.get_volume(name)["primary"]])
+        wait_for_results([client], 1, kind="write")
+        with testbed.network.delay_packets(host, megabits_per_second=8):
+            wait_until(lambda: measure_round_trip(host) > 0.1, f"{host} is delayed")
+            time.sleep(OUTAGE_SECONDS)
+            with testbed.network.drop_packets([host], primary_hosts):
+                time.sleep(LONG_OUTAGE_SECONDS)
+        stop_recorders([client])
 
 
 @register_fault

@@ -5,6 +5,7 @@ import itertools
 import socket
 import subprocess
 import threading
+import time
 
 ROUTER_ADDRESS = "10.255.255.254"
 NAMESPACE_DIRECTORY = "/run/netns"
@@ -20,6 +21,14 @@ def run_tool(*command, script=None):
 def get_host_prefix(host):
     """Returns the words that run a command on `host`, or on the router if that is None."""
     return ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
+
+
+def measure_round_trip(host):
+    """Returns the seconds until `host` refuses a connection."""
+    start = time.monotonic()
+    with contextlib.suppress(ConnectionRefusedError):
+        socket.create_connection((host, DISCARD_PORT)).close()
+    return time.monotonic() - start
 
 
 def run_nft(script):
@@ -80,20 +89,22 @@ class PrivateNetwork:
             run_tool("tc", *options, "qdisc", "del", "dev", device, "root")
 
     @contextlib.contextmanager
-    def delay_packets(self, host):
-        """Gradually delays the packets to `host` by about 1 s, without loss and without netem.
+    def delay_packets(self, host, megabits_per_second=1):
+        """Gradually delays the packets to `host` by about 1 / `megabits_per_second` seconds.
 
-        The delay is that of one socket's send buffer of datagrams, queued on a slow link.
+        The delay is that of one socket's send buffer of datagrams, queued on a slow link. That
+        loses no packet, and needs no netem.
         """
         def send_datagrams():
             with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as sender:
                 sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
                 while not stop_event.wait(0.005):
                     with contextlib.suppress(BlockingIOError):
-                        sender.sendto(bytes(1400), (host, DISCARD_PORT))
+                        for _ in range(megabits_per_second):
+                            sender.sendto(bytes(1400), (host, DISCARD_PORT))
 
         stop_event = threading.Event()
-        with self.limit_rate(host, "1mbit", max_queue_delay="10s"):
+        with self.limit_rate(host, f"{megabits_per_second}mbit", max_queue_delay="10s"):
             threading.Thread(target=send_datagrams, daemon=True).start()
             yield
             stop_event.set()

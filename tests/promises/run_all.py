@@ -15,7 +15,8 @@ from run import COMBINED_FAULTS, FAULTS
 LONG_FAULTS = {"drain_with_fast_clocks", "overlap_random_faults", "take_upgrade_back",
                "kill_primaries_of_idle_holders", "pause_primaries_of_idle_holders",
                "compete_with_idle_holders", "partition_idle_holders_from_primaries",
-               "lose_control_plane_of_each_cell", "partition_primary_with_slow_clock"}
+               "lose_control_plane_of_each_cell", "partition_primary_with_slow_clock",
+               "fail_buddy_of_template"}
 FAULT_NAMES = {"basic": list(FAULTS), "combined": [*COMBINED_FAULTS, *FAULTS]}
 
 

@@ -3,13 +3,20 @@
 import signal
 import time
 
-from faults import OUTAGE_SECONDS, kill_processes, register_fault
+from faults import (
+    LONG_OUTAGE_SECONDS,
+    OUTAGE_SECONDS,
+    kill_processes,
+    pause_processes,
+    register_fault,
+)
 from guest_faults import (
     PROGRESS_REQUEST_COUNT,
     run_guests,
     run_guests_until_fenced,
     run_successors,
 )
+from private_gateway import TRANSPORTS
 from recorders import pause_recorders, wait_for_results
 
 
@@ -38,6 +45,25 @@ def fail_parents_of_clones(testbed):
                     time.sleep(OUTAGE_SECONDS)
                 testbed.wait_until_healthy()
             wait_for_results(guests + parent_guests, PROGRESS_REQUEST_COUNT, kind="write")
+
+
+@register_fault
+def fail_buddy_of_template(testbed):
+    """Clones also read from that buddy. An empty one replaces it, first for a pause, then for good.
+
+    The budgets keep the clones of a standing volume dependent for longer than the fault.
+    """
+    template = testbed.random.choice(testbed.nbd_volumes[4:])
+    clones = create_clones(testbed, [testbed.snapshots.take_snapshot(template) for _ in TRANSPORTS])
+    with run_guests(testbed, testbed.guest_gateway, clones) as guests:
+        with pause_processes(testbed, testbed.cluster.get_volume(template)["buddy"]):
+            time.sleep(LONG_OUTAGE_SECONDS)
+        testbed.wait_until_healthy()
+        buddy = testbed.cluster.get_volume(template)["buddy"]
+        testbed.cluster.destroy(buddy)
+        testbed.cluster.start(buddy)
+        time.sleep(OUTAGE_SECONDS)
+        wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind="read")
 
 
 @register_fault
