@@ -53,9 +53,16 @@ A zone is stopped with `SIGSTOP` for ten minutes, under 200 writes/s to 6% of ea
 No request failed, and every block was right at the end. The fullest disk came within 1.3 points of the 98% at which writes wait. So guests that change much more
 than 6% of their volumes during the outage would wait, which this run does not exercise.
 
-## Boot storms
+The sections above describe `d95ee833`. Later work has its own entries: [two slow members](../bugs/recovery/two-slow-members.md),
+[temporary copies on full disks](../bugs/space/temporary-copies-fill-a-disk.md) and [boot storms](clone-reads-from-both-members.md).
 
-The background copies of clones alternate between the two members of their template. Their guests' reads of blocks that are not yet copied all go to its primary.
+## Repetition at `986c8a0e`
 
-Serving those from the buddy was not built. Only a primary answers clients, and it owns the checks of a snapshot read: that the snapshot is published and not deleted, and
-the repair of a damaged block. A buddy would need the same checks, and the client a second route for each snapshot. Imports spread a much-used template over the cells instead.
+On the same machine, with a load average of 45 to 98.
+
+| check | result |
+| --- | --- |
+| The four reproductions and their controls | All eight pass. The lossy link is named in 22 of 39 polls, the slow disk in 194 of 201 and rebuilt after 48 s, and the added server gets 13 of 80 copies |
+| Ten of 30 disks limited to 300 operations/s, and 1% loss on every link, for 120 s | No outlier, no full copy, and a longest stall of 0.28 s |
+| Eight volumes with 3,500 writes/s on one of nine servers, for 7 minutes, at `110d63c5` | One copy moves after five minutes, and no server is an outlier |
+| The logs of a run with 2,016 servers, of whose hosts some lost 50 to 60% of their processor time | No outlier. That is weak evidence: a zone was cut off after 45 s, and the median echo between healthy hosts took 3.7 ms |

@@ -40,5 +40,6 @@ a write of the same blocks, as the order of requests demands. A fence spared a `
 
 - One write to a volume with snapshots got `ENOSPC`, in the only run that lowered `overcommit_percent` to 100 under such volumes, where that is allowed. Its time was not recorded. A run
   without that step had none. By reading, `Primary::poll` could also refuse such a write on an overcommitted disk, if it waits over 1 s for a hold or for the read of a partial block.
+  That was later [reproduced and fixed](../bugs/space/temporary-copies-fill-a-disk.md#two-smaller-bugs-on-full-disks).
 - In one run, every fence failed for two minutes after a restore. The next backup had an extra volume, probably a deleted one that awaited `volume confirm`, which that script omitted. The repetition had no such failure.
 - Slow disks were tested only in the simulator, and full file systems not at all.
