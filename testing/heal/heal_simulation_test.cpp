@@ -113,15 +113,20 @@ TEST_F(HealSimulationTest, MixedSizesKeepTheStallBoundOnABusyZoneLink) {
   EXPECT_LT(report.max_latency, kStallBound);
 }
 
-// Seeds 4, 10 and 27 are close to saturation, and any change of timing may tip one of them. See
+// Without large parts, at least two of these seeds miss. Any change of timing may tip one. See
 // journal/bugs/recovery/outage-saturates-one-processor.md.
-TEST_F(HealSimulationTest, OutageThatSaturatesOneProcessorKeepsTheP99BelowASecond) {
+TEST_F(HealSimulationTest, LargePartsKeepTheP99BelowHalfASecondOnBusyProcessors) {
   std::vector<Duration> p99s;
-  for (const uint64_t seed : {1, 2, 3, 4, 5, 10, 27})
-    p99s.push_back(measure_p99_on_busy_processors(seed));
-  std::ranges::sort(p99s);
-  EXPECT_LT(p99s[4], 1s);
-  check_known_miss<Duration>(p99s.back(), 1s, /*max_ratio=*/10,
+  for (const uint64_t seed : {12, 27, 28}) p99s.push_back(measure_p99_on_busy_processors(seed));
+  std::ranges::sort(p99s, std::greater());
+  EXPECT_LT(p99s[1], 500ms);
+  EXPECT_LT(p99s[0], 10s);
+}
+
+TEST_F(HealSimulationTest, OutageThatSaturatesOneProcessorKeepsTheP99BelowASecond) {
+  const Duration p99 = std::max(measure_p99_on_busy_processors(/*seed=*/4),
+                                measure_p99_on_busy_processors(/*seed=*/10));
+  check_known_miss<Duration>(p99, 1s, /*max_ratio=*/10,
                              "the overload window's small parts keep the processor saturated");
 }
 
