@@ -80,3 +80,35 @@ The trees of replicas and copies were searched about ten times per write, which 
 | Allocating 8 instead of 64 segments at a time | 169, 156, 165 against 154, 158, 149 thousand writes/s in tmpfs. On ext4 each allocation waits for the running writes |
 | One wake-up for a batch and its record | A trace shows that they mostly complete within one already |
 | No wake-up for the primary's own disk | Not built. It is one of five, and the disk's measured latency would include the buddy's, which would confuse the detection of slow servers |
+
+## Result
+
+Three alternating quiet runs of `benchmarks/run scaling tail fill --seconds 3`. The build also has the recycling allocator and the read thread of the same day.
+
+| figure | 0.1.0 | now | ratio of medians |
+| --- | --- | --- | --- |
+| 3 servers in tmpfs, 1,000 writes/s | 187, 191, 211 | 142, 147, 158 | 0.77 |
+| The same with 4 loops each | 508, 540, 536 | 372, 372, 401 | 0.69 |
+| 12 servers | 551, 582, 537 | 365, 346, 418 | 0.66 |
+| 3 servers, 1,000 reads/s | 375, 354, 437 | 267, 290, 330 | 0.77 |
+| `tail`: p99, ms | 10.8, 8.2, 5.9 | 6.4, 6.4, 5.1 | 0.78 |
+| Its p50, ms | 1.1, 1.2, 1.3 | 1.9, 2.0, 1.7 | 1.53 |
+| `fill`, MiB/s | 927, 887, 995 | 524, 707, 702 | 0.76 |
+
+The longer log has a price: `restart` under saturating writes replays 490 MiB, and took 0.64 and 0.71 s instead of 0.44. After a burst the file has 2.4 times its data.
+
+Two runs of the 24 servers on one disk had 0.10 and 0.11 device reads per stored write, instead of 1.1. Their p99 was 12.3 and 5.1 ms, on another machine than the runs above, so they neither confirm nor refute
+that the rule for jitter gains as much as the forced limit.
+
+## What stands in the way
+
+| row | limit, and its measurement |
+| --- | --- |
+| Segments per write | Four messages, and TCP's acknowledgement of a reply that no request follows within 40 ms. That leaves 0.3 for pings and heartbeats, and 0.2 for other acknowledgements |
+| Blocks per lone write | The format takes 3, which is the goal, before any checkpoint. Half of the log is then headers, and a file of at most 1.5 times its data must move each block once: 0.8 blocks, measured by `lone` |
+| CPU time of a lone write | A server's profile has 63% in the kernel, led by wake-ups, sends and the virtual disk's notifications. No user function exceeds 1.7%. The same code takes 6 us per stored write under saturation, so the rest is the cost of starting cold |
+| Latency of a lone write | The [intent record](end-marker.md), 16%, and five wake-ups. Not tried: submitting the send to the buddy before the two disk writes, whose preparation takes 26 to 40 us in a trace |
+| `scaling` | A loop's time per stored write is now near that of 0.1.0, 6.2 against 5.9 us in single busy runs, but its batches are half as large. The `DiskScheduler` allows 0.3 ms of queueing, and counts the loop's own time. With 2 ms, three servers did 173, 178, 172 thousand writes/s instead of 154, 158, 149. A quiet volume would wait that much longer, so it stayed. **The remaining 16% has no measured cause** |
+| `fill` | The measure starts directly after a guest's load, and the copy yields to guests until they have been idle for 1 s. In one timeline it ran at 120 MiB/s for that second, and then at 930. 0.1.0 ran at 850 throughout |
+| `tail` | Six servers send 45,000 stored writes/s to one virtual disk with one queue and no FUA, and each batch takes two durable writes. 0.1.0, with one, misses the goal too |
+| Depth 128 and 1 MiB writes | One loop per member, and 6 to 7% for intent records. With the longer log and the larger limit, they are at 0.92 and 0.97 of 0.1.0 in the table above |

@@ -43,3 +43,15 @@ Seed 10 is now an expected failure. It had guarded two rules, so each has its ow
 
 The [client's changed pings](../../decisions/client-packets-at-the-cut.md) then moved the misses among seeds 1 to 40 from 7 and 10 to 4 and 31, with the
 same p99 in the others. So the three seeds are now one test, which accepts one miss as before, but of any of them.
+
+[Fewer device requests](../../decisions/write-path.md) tipped seed 10 again, with either of two unrelated changes alone. Seeds 1 to 30 had one miss before and two afterwards. A first replacement
+required five of seven seeds, but would have passed without either rule. These are the seeds from 1 to 40 above 0.5 s:
+
+| rule removed | seeds | after an unrelated change of the servers' pings |
+| --- | --- | --- |
+| None | 4, 10, 31 | 4, 10, 31 |
+| Buddies that are chosen by load | Also 9, 12, 28, 40 | The same three |
+| Large parts | 10, 27, 28, 31 | 10, 12, 27, 28, of seven that ran |
+
+So no seed guards the first rule for long. `EmptyBuddyTest.NewLeaderAvoidsABusyServerAndTheBuddyOfABusyVolume` fails without it. `LargePartsKeepTheP99BelowHalfASecondOnBusyProcessors` requires two of
+the seeds 12, 27 and 28, and fails without the second. Seeds 4 and 10 are the expected failure.
