@@ -22,6 +22,7 @@ describes the present.
 - [A client's packets at the cut](decisions/client-packets-at-the-cut.md)
 - [Retries and failure detection in the client](decisions/client-retries.md)
 - [The client's window](decisions/client-window.md)
+- [Clones read their template from both of its members](decisions/clone-reads-from-both-members.md)
 - [The cluster version](decisions/cluster-version.md)
 - [The controller's state holds only durable records](decisions/controller-state.md)
 - [When a standby takes over](decisions/controller-takeover.md)
@@ -54,6 +55,7 @@ describes the present.
 - [The independent check](decisions/independent-check.md)
 - [Guests and snapshots in the independent check](decisions/independent-guest-check.md)
 - [Independent test of groups, fences, overcommit, slow servers and the API](decisions/independent-test-of-operations.md)
+- [Independent test of the changes for slow hosts, clones, imports and the store](decisions/independent-test-of-overload-changes.md)
 - [A key for each process, revocation and rotation](decisions/keys-and-rotation.md)
 - [The leader's work in a mass failover](decisions/leader-priorities.md)
 - [Local clusters and configuration](decisions/local-clusters.md)
@@ -66,6 +68,7 @@ describes the present.
 - [Making the schedules find the restart proof's defects](decisions/old-image-faults.md)
 - [A restore continues one history](decisions/one-history-per-restore.md)
 - [The outage runs of 0.4.0](decisions/outage-runs-0.4.0.md)
+- [What keeps the overload goals out of reach](decisions/overload-limits.md)
 - [Overload](decisions/overload.md)
 - [Packets that serve no request](decisions/packet-census.md)
 - [Two copies are never on one host](decisions/physical-hosts.md)
@@ -330,6 +333,7 @@ describes the present.
 - [A rebalancing move swapped the roles without end](bugs/recovery/move-swaps-roles-without-end.md)
 - [Writes hung after three temporary buddies](bugs/recovery/no-fourth-temporary-buddy.md)
 - [A zone's outage can saturate one server's processor](bugs/recovery/outage-saturates-one-processor.md)
+- [An overload of hosts outlasted its cause](bugs/recovery/overload-outlasts-its-cause.md)
 - [A quiet volume's write to a temporary buddy waited behind every busy volume](bugs/recovery/quiet-volume-waits-for-the-window.md)
 - [A rebuild waited although the cluster had space](bugs/recovery/rebuild-fits-no-disk.md)
 - [A rebuild ignored the only disk with space](bugs/recovery/rebuild-ignores-partial-copy.md)
@@ -340,6 +344,7 @@ describes the present.
 - [A replay falls to 16 KiB/s when its path becomes longer](bugs/recovery/replay-behind-longer-path.md)
 - [One slow host made a cell of 252 servers open every link](bugs/recovery/slow-rack-opens-every-link.md)
 - [A throttled disk was confirmed late, or never](bugs/recovery/slow-reads-and-writes-cancel.md)
+- [A volume with both members on slow servers stayed slow](bugs/recovery/two-slow-members.md)
 - [Retransmissions and small packets exceeded the re-copy budget](bugs/recovery/uncharged-retransmissions.md)
 - [A drain kept a target behind a link that dropped large packets](bugs/recovery/undelivered-fill-counts-as-progress.md)
 - [A copy was released while its intact block was unreadable](bugs/recovery/unreadable-source-is-released.md)
@@ -477,6 +482,7 @@ describes the present.
 - [The spare space check examined every copy on every tick](bugs/space/spare-space-scan.md)
 - [After an upgrade on a full disk, a deletion did not restore writes](bugs/space/tail-reserve-takes-freed-space.md)
 - [Temporary buddies took reserved space](bugs/space/temporary-buddy-takes-reserved-space.md)
+- [Temporary copies filled an overcommitted disk while others had space](bugs/space/temporary-copies-fill-a-disk.md)
 - [Trims waited without a bound on a full file system](bugs/space/trim-waits-on-full-disk.md)
 - [Single-block trims deadlocked a store on a full file system](bugs/space/trims-deadlock-full-store.md)
 - [A volume whose snapshot held nothing got ENOSPC in an outage](bugs/space/unused-snapshot-headroom.md)

@@ -1,4 +1,4 @@
-#Heals at 70 % use with mixed sizes stall busy volumes
+# Heals at 70% use with mixed sizes stall busy volumes
 
 **Found by** the model that ran the [heal matrix](../../decisions/heal-deadline.md). The section at the end has what fixed most of it.
 
@@ -39,21 +39,10 @@ For the second, a volume learns its demand from the intervals in which it was id
 queue of 40 ms. A tenant with a full queue is never idle, which tells the two apart. The longest small write after the heal, in
 seconds, from one run each:
 
-| | zone, seeds 2;
-3;
-4;
-5 | rack, seeds 2;
-3 | server, seeds 2;
-3 | | -- - | -- - | -- - | -- - | | Without the demand | 6.3;
-1.4;
-0.13;
-0.06 | 0.18;
-1.7 | 0.20;
-1.5 | | Up to the demand | 4.5;
-0.10;
-0.14;
-0.06 | 0.16;
-0.51 | 0.21; 1.1 |
+| | zone, seeds 2; 3; 4; 5 | rack, seeds 2; 3 | server, seeds 2; 3 |
+| --- | --- | --- | --- |
+| Without the demand | 6.3; 1.4; 0.13; 0.06 | 0.18; 1.7 | 0.20; 1.5 |
+| Up to the demand | 4.5; 0.10; 0.14; 0.06 | 0.16; 0.51 | 0.21; 1.1 |
 | **Up to twice the demand** | 1.6 (seed 2) | 0.11 (seed 3) | 0.11 (seed 3) |
 | The same with a queue of 100 ms | 0.18 | 0.20 | 0.22 |
 
@@ -68,26 +57,7 @@ changes took it from 3.9 to 6.5 s. A volume below twice its demand now tolerates
 
 | 6 servers, zone links | seed 2 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Longest write before;
-after, s | 6.6;
-1.5 | 0.25;
-0.13 | 0.16;
-0.16 | 0.33;
-0.26 | 5.0;
-1.3 | 0.22;
-0.20 | 1.2;
-0.59 | 1.1;
-0.18 | | p99 before;
-after, ms | 139;
-155 | 110;
-102 | 110;
-126 | 131;
-131 | 131;
-147 | 163;
-139 | 163;
-180 | 126;
-122 |
+| Longest write before; after, s | 6.6; 1.5 | 0.25; 0.13 | 0.16; 0.16 | 0.33; 0.26 | 5.0; 1.3 | 0.22; 0.20 | 1.2; 0.59 | 1.1; 0.18 |
+| p99 before; after, ms | 139; 155 | 110; 102 | 110; 126 | 131; 131 | 131; 147 | 163; 139 | 163; 180 | 126; 122 |
 
-    On busy processors,
-    that raised the p99 of one
-        of 16 seeds from 0.12 to 8.4 s and left 14 unchanged.So it does not apply there.
+On busy processors, that raised the p99 of one of 16 seeds from 0.12 to 8.4 s and left 14 unchanged. So it does not apply there.
