@@ -21,7 +21,7 @@ Only servers use this. Exports of snapshots stay on the primary, which knows the
 | Bind each server to one member | Not built. It cannot avoid a slow member, and few servers divide badly |
 | Choose the member with fewer reads in flight, and alternate in a tie (`110d63c5`) | A lone read's median rose from 0.20-0.23 ms to 0.31-0.35 ms, probably because no event loop saw a chain, and so none polled |
 | The same, and prefer the primary in a tie | Not built. Clones that each have one read in flight, on different servers, would never use the buddy |
-| The same, but half of the servers prefer the buddy in a tie, and the buddy polls | Chosen |
+| The same, but half of the servers prefer the buddy in a tie, and the buddy polls | Chosen. In three alternating runs on a busy machine, a lone read took 0.14-0.17 ms from either member at `986c8a0e`, and 0.14-0.19 ms before the feature |
 
 ## Measurements
 

@@ -17,7 +17,7 @@ host in the first run and 3 s in the second, which probably explains the differe
 | The others | 1.4, 2.8, 1.6, 1.8, 1.7, 1.7, 1.9, 2.8 | 1.00, 1.43, 0.96, 1.05, 1.05, 1.00, 0.78, 1.04 |
 | The disk is confirmed after, s | 66, 39, 48, 52, 39, 72, 39, 49 | 35, 39, 63, 37, 38, 35, 46, 43 |
 
-The drill's limit of no full copy now allows the size of exactly those volumes, which was 1 or 2 MiB.
+The drill's limit of no full copy now allows the size of exactly those volumes. The runs copied 1 to 2 MiB for them.
 
 **Left.**
 

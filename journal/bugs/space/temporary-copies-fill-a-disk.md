@@ -1,6 +1,6 @@
 # Temporary copies filled an overcommitted disk while others had space
 
-**Found** in the second run ever of `benchmarks/overcommit.py`. The first had passed with 96.7% on its fullest disk. This time two disks reached 98% after 3.5
+**Found** in the second run ever of `benchmarks/overcommit.py`. The first had passed with 96.7% on its fullest disk. This time two disks reached 98%, the first after 3.5
 minutes of the outage, and writes waited until the run was stopped 11 minutes later. The other four disks were at 92, 93, 94 and 97%.
 
 **Cause.** Temporary buddies are chosen in the first seconds of an outage. One disk was then above 90%, and got 19 of them, although its own volumes hardly grew
