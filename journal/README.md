@@ -512,6 +512,7 @@ describes the present.
 - [Tests of known misses could not fail](bugs/testing/known-miss-has-no-limit.md)
 - [A schedule with cells ended with a budget of 0](bugs/testing/late-budget-of-another-cell.md)
 - [A schedule with one slow disk never converged](bugs/testing/lone-slow-disk-fails-convergence.md)
+- [The simulated operator counted a destroyed server as active](bugs/testing/operator-counted-a-destroyed-server.md)
 - [The independent check counted QEMU's backoff as a stall](bugs/testing/qemu-backoff-counts-as-stall.md)
 - [The rebuild's share of a network is within one run's noise](bugs/testing/rebuild-share-noise.md)
 - [The independent check sometimes missed a deleted volume's final read](bugs/testing/recorder-runs-after-its-pause.md)

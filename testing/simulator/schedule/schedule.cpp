@@ -1,5 +1,7 @@
 #include "simulator/schedule/schedule.h"
 
+#include <set>
+
 #include "checkers/violation.h"
 #include "control/space/space_ledger.h"
 #include "replication/reconfiguration/damaged_tail.h"
@@ -200,19 +202,22 @@ void admit_empty_disks(SimulatedCluster& cluster) {
 bool finish_pending_requests(SimulatedCluster& cluster) {
   const auto is_idle = [&] { return cluster.get_administrator().is_idle(); };
   if (cluster.run_until(is_idle, kRequestTimeout / 2)) return true;
-  // The reply to a creation awaits the volume's start, which needs two active servers, and a
-  // member that the operator has admitted if its disk was replaced.
+  // The reply to a creation awaits the volume's start, which needs working active servers on two
+  // hosts, and a member that the operator has admitted if its disk was replaced.
   admit_empty_disks(cluster);
-  size_t active_count = 0;
+  const auto& records = cluster.get_state().servers;
+  std::set<uint32_t> active_hosts;
   std::vector<std::string> inactive_names;
-  for (const auto& [name, server] : cluster.get_state().servers) {
-    if (server.mode == proto::MODE_ACTIVE) {
-      ++active_count;
-    } else if (server.mode != proto::MODE_REMOVED) {
-      inactive_names.push_back(name);
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    const auto record = records.find(server.get_name());
+    if (server.is_destroyed() || record == records.end()) continue;
+    if (record->second.mode == proto::MODE_ACTIVE) {
+      active_hosts.insert(record->second.host_index);
+    } else if (record->second.mode != proto::MODE_REMOVED) {
+      inactive_names.push_back(server.get_name());
     }
   }
-  if (active_count < 2) {
+  if (active_hosts.size() < 2) {
     for (const std::string& name : inactive_names)
       cluster.get_administrator().submit_request(make_mode_request(name, proto::MODE_ACTIVE));
   }

@@ -51,6 +51,30 @@ TEST(ScheduleTest, FullClusterGetsCapacityToConverge) {
   EXPECT_TRUE(verdict) << verdict.error().message;
 }
 
+// Destroys the primary of a new volume before the volume starts, and drains every server for which
+// `should_drain(server, primary)` is true. Expects the operator to make the volume start.
+void expect_start_after_drains(
+    ClusterOptions options,
+    const std::function<bool(const ServerRecord&, const ServerRecord&)>& should_drain) {
+  SimulatedCluster cluster(std::move(options));
+  cluster.run_for(3s);
+  const ClusterState& state = cluster.get_state();
+  cluster.get_administrator().submit_request(make_create_request("volume", kMiB));
+  ASSERT_TRUE(cluster.run_until([&] { return state.volume_ids.contains("volume"); }));
+  const VolumeId volume = state.volume_ids.at("volume");
+  const DiskId primary = cluster.get_volume(volume).primary;
+  cluster.wipe_server(cluster.get_server(primary));
+  cluster.get_server(primary).destroy_host();
+  for (const auto& [name, server] : state.servers) {
+    if (should_drain(server, *state.disks.find(primary)->server))
+      cluster.get_administrator().submit_request(make_mode_request(name, proto::MODE_DRAINING));
+  }
+  cluster.run_for(5s);
+  ASSERT_FALSE(cluster.get_volume(volume).has_started());
+  EXPECT_TRUE(finish_pending_requests(cluster));
+  EXPECT_TRUE(cluster.get_volume(volume).has_started());
+}
+
 TEST(ScheduleTest, UnstartedVolumeGetsTwoActiveServers) {
   SimulatedCluster cluster({.server_count = 3});
   cluster.run_for(3s);
@@ -66,6 +90,22 @@ TEST(ScheduleTest, UnstartedVolumeGetsTwoActiveServers) {
   ASSERT_FALSE(cluster.get_volume(volume).has_started());
   EXPECT_TRUE(finish_pending_requests(cluster));
   EXPECT_TRUE(cluster.get_volume(volume).has_started());
+}
+
+TEST(ScheduleTest, DestroyedServerDoesNotCountAsActive) {
+  // The destroyed primary and one other server stay active.
+  expect_start_after_drains({.server_count = 3},
+                            [](const ServerRecord& server, const ServerRecord& primary) {
+                              return server.host_index == (primary.host_index + 1) % 3;
+                            });
+}
+
+TEST(ScheduleTest, ActiveServersOfOneHostCountOnce) {
+  // Only the two servers of one other host stay active.
+  expect_start_after_drains({.server_count = 6, .host_count = 3},
+                            [](const ServerRecord& server, const ServerRecord& primary) {
+                              return server.host_index != (primary.host_index + 1) % 3;
+                            });
 }
 
 TEST(ScheduleTest, SeedDeterminesTrace) {
