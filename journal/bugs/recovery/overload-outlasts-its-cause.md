@@ -77,6 +77,18 @@ These are the same figures for intermediate builds. Runs are chaotic, so small d
 
 **Wrong guess:** that the partner requests were the load. They are about one per link and second, and with their answers a tenth to a quarter of the packets. Pings were about half.
 
+## Real processes
+
+`buddy drill overload` saturates the zone links of 60 servers for 15 s, on one machine and a tmpfs. The builds alternated, and the later one has the other changes of that day too.
+No run had a wrong read or a lost write.
+
+| build | false suspicions | longest stall, s |
+| --- | --- | --- |
+| `22416cad` | 918; 664; 566 | 13.1; 12.7; 12.9 |
+| `986c8a0e` | 22; 13; 21 | 12.4; 12.1; 13.2 |
+
+The stall is unchanged, and the leader still changed in two of the three runs. That drill has no storm with either build.
+
 ## Not fixed
 
 - **A volume whose only reachable copies are on starved machines** waits for as long as those are saturated: 10 to 17 s in B, F and G. That is outside the stall bound.
