@@ -79,3 +79,22 @@ The six cases ran again after the cleaner began to read its victims in long requ
 | Disks 20%, long | 7.2; 1.06 | 22.5; 2.04 | 10.2 |
 
 **The limit on disks is the cleaner,** whose passes are not spread over time, and which sets the fault-free p99 too. The replay of the long case already runs at its floor, and ends after 572 s.
+
+## The trade-off on a fresh seed
+
+The whole matrix ran with seed 271 on the final store and client, once as it is and once with this change reverted. **By the count of cases, the change is a loss.**
+
+| | reverted | with the ceiling and the floor |
+| --- | --- | --- |
+| Cases that meet every goal | 28 | 24 |
+| Zone links; server links; processors at 20%, long | 1.12; 1.10; 0.97 | 1.01; 0.96; 0.81 |
+| Their heals, s | 157; 147; 111 | 273; 203; 223 |
+| Server links at 50%, long; at 70% | 0.88; 0.88 | 1.04; 1.03 |
+| Zone links at 70%, mixed, once the primaries are back | 0.74 | 1.02 |
+| Disks at 30%: 4 KiB; doubled load | 0.92; 0.88 | 1.22; 1.01 |
+| The five other cases on disks | 1.10 to 3.58 | 1.08 to 2.83 |
+| Mean time to heal of the 25 cases with an outage of 8 or 15 s at 30 or 70% | 60 s | 41 s |
+
+The ceiling calms the light loads, as intended. The floor, the calm rate and the faster start cost five cases, four of them by at most 4%. Which of the three does so was not measured.
+The change stays, because without the floor the heal on noisy hosts misses its deadline in the simulator, and crawled on separate machines. The next thing to try is a calm rate of 25%, with a floor that
+applies only while the delays do not fall when the flow slows down.
