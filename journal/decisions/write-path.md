@@ -39,7 +39,7 @@ A block trace of three servers on a loop device, at 400 stored writes/s each wit
 
 **The cleaner's reads** were a surprise, because earlier counts covered only writes. Half of a segment of lone writes is headers, so the cleaner soon moves every block. It visits them
 in volume order, and read each by itself. It now reads the 128 KiB around an isolated block, and keeps them until the pass ends. The memory is the part of the cache that a short log leaves
-unused, up to 16 MiB by default. **This helps stores of up to a few hundred MiB.** A pass of a large store has more victims than any cache holds, and still takes one read per lone block.
+unused, up to 16 MiB by default. **This helps stores of up to a few hundred MiB.** A pass of a large store has more victims than any cache holds, and still takes one read per lone block. The chunks include the headers, so the bytes read double: 2.2 instead of 1.2 blocks per write.
 
 **One batch in flight.** A second batch starts early to save latency. On a device that is busy with other requests, it adds to the queue instead. These quiet runs forced each limit:
 
@@ -97,6 +97,9 @@ Three alternating quiet runs of `benchmarks/run scaling tail fill --seconds 3`. 
 
 The longer log has a price: `restart` under saturating writes replays 490 MiB, and took 0.64 and 0.71 s instead of 0.44. After a burst the file has 2.4 times its data.
 
+One run each of `lone --size-gib 1` on a busy machine wrote 5.3, 5.0 and 4.5 blocks per write before, and 5.2, 4.5 and 4.5 now, on thin volumes, on prefilled ones and after a burst. A wrong guess: that the
+last figure had risen from the manual's 3.0. It depends on whether the burst's garbage is still being cleaned, and is about 20 within 20 s of the burst.
+
 Two runs of the 24 servers on one disk had 0.10 and 0.11 device reads per stored write, instead of 1.1. Their p99 was 12.3 and 5.1 ms, on another machine than the runs above, so they neither confirm nor refute
 that the rule for jitter gains as much as the forced limit.
 
@@ -105,10 +108,10 @@ that the rule for jitter gains as much as the forced limit.
 | row | limit, and its measurement |
 | --- | --- |
 | Segments per write | Four messages, and TCP's acknowledgement of a reply that no request follows within 40 ms. That leaves 0.3 for pings and heartbeats, and 0.2 for other acknowledgements |
-| Blocks per lone write | The format takes 3, which is the goal, before any checkpoint. Half of the log is then headers, and a file of at most 1.5 times its data must move each block once: 0.8 blocks, measured by `lone` |
+| Blocks per lone write | The format takes 3, which is the goal, before any checkpoint. Half of the log is then headers, and a file of at most 1.5 times its data must move each block once: 1.1 blocks, measured by `lone`. Zeroing and checkpoints take the other 1.1 |
 | CPU time of a lone write | A server's profile has 63% in the kernel, led by wake-ups, sends and the virtual disk's notifications. No user function exceeds 1.7%. The same code takes 6 us per stored write under saturation, so the rest is the cost of starting cold |
 | Latency of a lone write | The [intent record](end-marker.md), 16%, and five wake-ups. Not tried: submitting the send to the buddy before the two disk writes, whose preparation takes 26 to 40 us in a trace |
-| `scaling` | A loop's time per stored write is now near that of 0.1.0, 6.2 against 5.9 us in single busy runs, but its batches are half as large. The `DiskScheduler` allows 0.3 ms of queueing, and counts the loop's own time. With 2 ms, three servers did 173, 178, 172 thousand writes/s instead of 154, 158, 149. A quiet volume would wait that much longer, so it stayed. **The remaining 16% has no measured cause** |
-| `fill` | The measure starts directly after a guest's load, and the copy yields to guests until they have been idle for 1 s. In one timeline it ran at 120 MiB/s for that second, and then at 930. 0.1.0 ran at 850 throughout |
+| `scaling` | A loop's time per stored write is now near that of 0.1.0, 6.2 against 5.9 us in single busy runs, but its batches have 41 writes instead of 60. The `DiskScheduler` allows 0.3 ms of queueing, and counts the loop's own time. With 2 ms, three servers did 173, 178, 172 thousand writes/s instead of 154, 158, 149. A quiet volume would wait that much longer, so it stayed. **The remaining 16% has no measured cause** |
+| `fill` | The measure starts directly after a guest's load, and the copy yields to guests until they have been idle for 1 s. In one timeline it ran at 120 MiB/s for that second, and then at 900. 0.1.0 ran at 850 throughout |
 | `tail` | Six servers send 45,000 stored writes/s to one virtual disk with one queue and no FUA, and each batch takes two durable writes. 0.1.0, with one, misses the goal too |
 | Depth 128 and 1 MiB writes | One loop per member, and 6 to 7% for intent records. With the longer log and the larger limit, they are at 0.92 and 0.97 of 0.1.0 in the table above |
