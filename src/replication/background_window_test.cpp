@@ -199,14 +199,14 @@ TEST_F(BackgroundWindowTest, StaysNearItsMaximumRateOnAnIdleLink) {
 TEST_F(BackgroundWindowTest, CeilingFollowsItsGrowthAndStaysAboveTheCalmRate) {
   limits.calm_bytes_per_second = kMiB;
   run_for(1s);
-  EXPECT_NEAR(run_for(1s), kMiB, kMiB / 20);
+  EXPECT_NEAR(run_for(1s), kMiB, 0.05 * kMiB);
   limits.ceiling_growth_per_second = std::numbers::ln2;
   run_for(3s);
   limits.ceiling_growth_per_second = 0;
   EXPECT_NEAR(run_for(1s), 8 * kMiB, kMiB);
   limits.ceiling_growth_per_second = -1;
   run_for(5s);
-  EXPECT_NEAR(run_for(1s), kMiB, kMiB / 20);
+  EXPECT_NEAR(run_for(1s), kMiB, 0.05 * kMiB);
 }
 
 TEST_F(BackgroundWindowTest, UsesAJitteryPathWithoutABaseline) {

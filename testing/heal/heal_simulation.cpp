@@ -171,13 +171,15 @@ class HealSimulation {
 
   void starve_server() {
     auto& servers = deployment_.get_servers();
-    const SimulatedServer& starved = *std::ranges::find_if(servers, [this](SimulatedServer& server) {
-      return !lost_servers_.contains(server.get_loop_options().front().name);
-    });
+    const SimulatedServer& starved =
+        *std::ranges::find_if(servers, [this](SimulatedServer& server) {
+          return !lost_servers_.contains(server.get_loop_options().front().name);
+        });
     SimulatedNetwork& network = deployment_.get_network();
     for (const SimulatedServer& server : servers) {
       network.get_link(starved.get_host(), server.get_host()).conditions =
-          network.get_link(server.get_host(), starved.get_host()).conditions = LinkConditions{.mean_batch_interval = scenario_.starved_server_delay};
+          network.get_link(server.get_host(), starved.get_host()).conditions =
+              LinkConditions{.mean_batch_interval = scenario_.starved_server_delay};
     }
   }
 
