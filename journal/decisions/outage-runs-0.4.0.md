@@ -23,7 +23,31 @@ Neither run shows 400,000 writes/s.
 The full fleet raised a third question, for the last 9 core-hours: does one starved host still start a storm in a cell of 252 servers
 once members no longer probe every disk? The tunnels' cost per packet is part of that storm, so one machine cannot answer it.
 
-[Results](../../docs/results.md#separate-machines) has the figures. This is what they do not show.
+[Later runs](where-the-time-goes.md) had the full load. These are the figures of the two runs here, each with a cut of 600 s.
+
+| | a tenth of the fleet | the full fleet |
+| --- | --- | --- |
+| Commit | `8137263a` | `384fd4ce` |
+| Servers; cells; volumes | 204; 1; 15,300 | 2,016; 8; 150,000 |
+| Hosts; cores; cores per server | 20; 130; 0.47 | 62; 310; 0.12 |
+| Writes/s | 40,700, the full load per server | 38,800, **a tenth of that** |
+| Working set of a volume | 4 MiB | 1 MiB |
+| Load after the heal | 3,600 s | 700 s |
+| Requests, with every read verified | 234 million | 71 million |
+| Read back at the end | 47 GiB, all of it | 67 GiB, about 93% |
+| Wrong reads; lost writes; errors | 0; 0; 0 | 0; 0; 0 |
+| Volumes that lost a copy | 10,195 | 100,002 |
+| New leaders after the cut | 0.29 s | 0.27 to 0.39 s |
+| Stalls that began at the cut: median; longest | 0.66; 1.04 s | 2.6; **17.7 s** in seven cells |
+| Longest stall of the run | **16.9 s** | **634 s** |
+| Write p50 before; during; after the outage | 12; 24; 15 ms | 20; 11; 12 ms |
+| Worst write p99 in 10 s: before; during the outage | 0.33; 1.6 s | 21; 19 s |
+| The same until every volume had two copies; afterwards | 0.43; **1.8 s** | 8.1; **419 s** |
+| p99 of the bare echo: before; during; after | 35; 53; 73 ms | 160; 72; 77 ms |
+| Two copies for half; 99%; all of the volumes | 42; 396; 450 s | 43; 111; 232 s |
+| Replayed / changed bytes | 0.97, or 1.33 with the later failovers | 1.09 |
+| Partner requests per commit during the heal | 1.18 | 1.22 |
+| Highest use of a budget | 4% | 4% |
 
 ## Earlier runs, whose records are lost
 
@@ -41,6 +65,20 @@ client hosts that lost time to the hypervisor. One busy volume stalled for 7 s. 
 - `status` estimated 18 minutes for the heal at 150 s, from the slowest flow's rate. It took another 5.
 
 ## The full fleet
+
+The cells took over side by side, and the heal itself was quick. Three things went wrong.
+
+1. **One starved host started a storm in its cell, twice.** The cell's servers connected to all 252 disks in search of buddies. That saturated all six of its hosts,
+   and made more links look dead. The second storm was still running seven minutes after its cause had ended. The first had just put both members of
+   232 volumes into the zone that was then cut off, so those waited for the whole outage. The other cells had no storm.
+   A member then came to prefer a server that it is already connected to, which saves a third to 96% of the connections in the simulator. **That did not [prevent the storm](../bugs/recovery/overload-outlasts-its-cause.md),** which was unknown then, because a
+   cell on separate machines with an artificially starved host had none with either build.
+2. **A starved client host fell into a loop of reconnects.** Each client host had 18,750 volumes and 12,000 connections. One of them stalled 12,611 of its volumes in
+   the six calm cells, for up to 429 s.
+3. **The failover was slow.** The seven cells without a storm had made half of their commits 1.1 s after the cut, and 98% after 2.3 s. Stalls then depended on the
+   client's host: at most 2.6 s on one, and 17.7 s on another. Each host had 42 servers on five cores, so processor time is the likely limit.
+
+The storm kept the read-back from finishing, and 585 requests were unanswered when the run was ended.
 
 **Wrong guess:** that the rehearsal had shown nothing to fix, because all its long stalls were on starved hosts. It had 0.47 cores per server, and a host was a twelfth of
 the cell. The full fleet had 0.12 cores, and a host was a sixth. A rehearsal should have the density of the real run, and not only its load per server.

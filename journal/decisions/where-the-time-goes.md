@@ -53,3 +53,57 @@ hosts that lost the most time to the hypervisor, whose jitter it takes for conge
 **Slow hosts break the stall bound without any fault.** 47 volumes stalled for over 5 s, up to 9.8 s. Before the cut, those had a member or their client on a host that lost about half of its time.
 
 So the order of work was: the client's packets in a failover, slow hosts, the replay's tail, and then packets and device writes per request.
+
+## A tenth of the fleet does not show the client's bottleneck
+
+Two alternating runs of each build had 204 servers, and as many volumes per client host as the full fleet. 99% of the probed volumes resumed within 0.69 and 0.70 s before the
+[client's change](client-packets-at-the-cut.md), and 0.81 and 0.67 s after it. With a tenth of the connections, a client host receives only 33,000 segments/s at the cut, and never saturates.
+The [replay's floor](replay-ceiling.md) did show: both runs with it healed in 48 s, and without it 275 and 2,284 volumes were left after about 50 s.
+
+## After the changes: `986c8a0e`, with a cut of 600 s
+
+[Results](../../docs/results.md#separate-machines) has its verdicts. **The hosts were worse than in the first run:** before the cut, the hypervisor took 20% instead of 12%, and the echo's
+p99 was 93 ms instead of 53. The replay was also three times as large. So the two tables do not isolate any change, and the slower writes are probably the hosts'.
+
+| | a write before the cut | failover, by server host | failover, by client host | replay of 73 GiB | return of the primaries |
+| --- | --- | --- | --- | --- | --- |
+| Limit | p50 9.4 ms; p99 137 ms | 0.14 s | 0.14 s | 12.5 s | 12.5 s |
+| Half of the hosts had finished; the typical request | 18.4 ms | 1.8 s | 3.2 s | 109 s | 63 s |
+| 90% | | 2.3 s | 4.3 s | 192 s | 115 s |
+| The last; the slowest 1% | 1,049 ms | 6.1 s | 6.1 s | 516 s, with later failovers | 223 s |
+| Over the limit | 2.0 times; 7.7 times | 44 times | 44 times | 15 times for 90% | 18 times |
+| Up to the 90%: Buddy computing | 6% | 9% | 9% | 8% | 8% |
+| Buddy in the kernel, sending and submitting I/O | 9% | 11% | 8% | 10% | 10% |
+| The tunnel, interrupts and kernel threads | 25% | 28% | 22% | 25% | 26% |
+| Taken by the hypervisor | 20% | 16% | 15% | 17% | 17% |
+| Idle during disk I/O; otherwise idle | 2%; 39% | 2%; 33% | 0%; 45% | 2%; 38% | 2%; 38% |
+| A disk request was outstanding | 76% | 80% | | 78% | 77% |
+| What they waited for | Two round trips of 4.5 ms, and starved hosts | The takeover, and then the leader's commits | Starved servers | The replay's pacing | The replay |
+| Taken from the last tenth of the hosts; from the others | | 29%; 15% | 20%; 15% | 34%; 15% | 38%; 15% |
+| Their work over the mean | | 1.00 | 1.02 | 1.08 | 1.00 |
+
+The rows on waiting are inferred from the logs and counters. Every client host has volumes on the slowest server host, which is why its last volume is late.
+
+| | before | after |
+| --- | --- | --- |
+| Volumes resumed: half; 90%; 99%; all | 1.0; 1.9; 3.5; 6.3 s | 0.74; 1.2; 2.3; 6.1 s |
+| The same for those whose hosts lost under 15% | 0.90; 1.7; 2.4; 3.6 s | 0.65; 0.86; 1.2; 1.9 s |
+| Median of the slowest client host | 3.4 s | 1.4 s |
+| A client host in the first second: segments; retransmissions; new connections | 72,000; 4,200; 1,460 | 60,000; 1,600; 180 |
+| A server host before the cut: segments/s; device writes/s | 38,100; 17,200 | 35,200; 15,000 |
+| Volumes without two copies 95 s after the heal | 2,800 | 4,800, of three times the bytes |
+
+No cell had a storm, although 9 to 22 hosts were starved on average: the leaders got at most 2,000 partner requests/s over 10 s of the outage, and no host opened more than 170 connections/s. The
+[earlier run](outage-runs-0.4.0.md#the-full-fleet) that had one had a quarter of the cores per server, so this does not isolate that fix either.
+
+The comparison of servers suspected ten, all on one host whose round trips were six times its peers', and took them back after their test. It suspected none of the other starved hosts.
+
+## What stands in the way
+
+| goal | obstacle | measurement |
+| --- | --- | --- |
+| A write within twice its limit | The median is there. The p99 is that of starved hosts, and a write needs three hosts where the echo needs two | Of 2,145 volumes that stalled for over 5 s, 2,116 had a host that lost 45% or more meanwhile |
+| The failover within 0.75 s | A takeover of 0.2 to 0.4 s, and then 12,500 commits by one leader | 53% of the volumes resumed within 0.75 s. In the first run, leaders needed about 0.5 s for 95% of their commits. Smaller cells or standby buddies would shorten that, and neither was run |
+| Its tail | A starved host that has the only complete copy. No work can move away from it | The ten server hosts with the slowest medians lost 34 to 64% of their time |
+| The replay within twice its limit | By design it yields to the guests, and the limit ignores the hosts' own capacity | Its peak was 1.8 GiB/s, or 16% of the budget, which is more than the guests' 1.5 GiB/s |
+| Fewer packets and device writes | Four messages per write, TCP's acknowledgements, and the intent record | See the [write path](write-path.md) |
