@@ -93,7 +93,7 @@ The rows on waiting are inferred from the logs and counters. Every client host h
 | A server host before the cut: segments/s; device writes/s | 38,100; 17,200 | 35,200; 15,000 |
 | Volumes without two copies 95 s after the heal | 2,800 | 4,800, of three times the bytes |
 
-No cell had a storm, although 9 to 22 hosts were starved on average: the leaders got at most 2,000 partner requests/s over 10 s of the outage, and no host opened more than 170 connections/s. The
+No cell had a storm, although 9 to 22 hosts were starved on average: the leaders got at most 2,000 partner requests/s over 10 s of the outage. Apart from the cut itself, no host opened more than 1,700 connections in 10 s. The
 [earlier run](outage-runs-0.4.0.md#the-full-fleet) that had one had a quarter of the cores per server, so this does not isolate that fix either.
 
 The comparison of servers suspected ten, all on one host whose round trips were six times its peers', and took them back after their test. It suspected none of the other starved hosts.
