@@ -98,6 +98,7 @@ describes the present.
 - [Four suspected stalls on slow links](decisions/slow-links-within-the-bound.md)
 - [Charging snapshots for what they hold](decisions/snapshot-space.md)
 - [Snapshots, clones and rollback](decisions/snapshots.md)
+- [The speed goals of one volume: verdict](decisions/speed-verdict.md)
 - [Stalls, the frozen source, and what was weaker than at `939eee5`](decisions/stall-bound-review.md)
 - [The stall bound without an exception for repeated takeovers](decisions/stall-conditions.md)
 - [The tail of the stall distribution](decisions/stall-tail.md)
