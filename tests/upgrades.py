@@ -89,7 +89,8 @@ def upgrade_during_kills(cluster, check_clients):
     assert count_log_lines(cluster, "controller", "test_report_received") == 0
 
     assert restart_cluster(cluster, NEXT_BUDDY, "gateway-1").returncode == 0
-    assert "upgrade this command" in cluster.run_failing("upgrade", "finalize")
+    error = cluster.run_failing("upgrade", "finalize")
+    assert "upgrade this command" in error, error
     assert upgraded.run_json("upgrade", "status")["outdated_processes"] == []
     assert upgraded.run_json("upgrade", "finalize")["cluster_version"] == version + 1
     kill_server_and_leader(upgraded)
