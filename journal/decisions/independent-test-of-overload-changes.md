@@ -38,6 +38,19 @@ Three results first looked like bugs:
 - A replay of 110 MiB crept along at 420 KiB/s under saturating writes, which is its documented floor. That run, with writes of 1 MiB and servers of both builds, ended at the
   script's timeout of 3 minutes. Its reads had been right, but it lacks the final read of both copies.
 
+## The whole check
+
+Two of its 113 faults failed on 95f8671c.
+
+**A gateway exited without a log line,** during the 5 s for which `interrupt_guest_gateway` had paused it. The first guess was a crash after SIGCONT. But the kernel logs each
+segmentation fault on that machine and had none, and a failed check prints its line. The shell that had started the check in the background exited 2 s into the pause. In an
+experiment, a stopped `sleep` died of SIGHUP in that situation, while its running sibling survived. The gateway's exit status was not recorded, so this is an inference, and
+`run.py` now prints it. The fault then passed every verdict in 36 repetitions on three combined clusters, at a lower load.
+
+**`starve_server` counted 20 commits for six volumes.** Each volume lost the starved server, got it back and lost it again, which uses up the limit of three. Two of them
+then had a temporary buddy in their primary's zone, and changed to their earlier temporary buddy in another zone 0.9 s later. Why the first choice was in the same zone is not known,
+and neither is whether earlier builds do the same. The limit is unchanged, and the case is a known issue.
+
 ## Not tested
 
 - A loss of unsynced writes. Every crash was a SIGKILL.

@@ -91,7 +91,8 @@ def inject_fault(testbed, name):
     violations += [f"{name}: {process} has exited"
                    for process, entry in testbed.cluster.get_processes().items()
                    if not entry["pid"]]
-    violations += [f"{name}: {gateway.name} has exited" for gateway in testbed.standing_gateways
+    violations += [f"{name}: {gateway.name} has exited with {gateway.process.returncode}"
+                   for gateway in testbed.standing_gateways
                    if gateway.process.poll() is not None]
     print(f"{name}: {time.monotonic() - start:.0f} s, load average {os.getloadavg()[0]:.0f}"
           f"{description}", *violations, flush=True)
