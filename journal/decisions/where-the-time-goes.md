@@ -107,3 +107,8 @@ The comparison of servers suspected ten, all on one host whose round trips were 
 | Its tail | A starved host that has the only complete copy. No work can move away from it | The ten server hosts with the slowest medians lost 34 to 64% of their time |
 | The replay within twice its limit | By design it yields to the guests, and the limit ignores the hosts' own capacity | Its peak was 1.8 GiB/s, or 16% of the budget, which is more than the guests' 1.5 GiB/s |
 | Fewer packets and device writes | Four messages per write, TCP's acknowledgements, and the intent record | See the [write path](write-path.md) |
+
+## The comparison with 0.3.0 is lost in the noise
+
+[Nine alternating runs](../../docs/results.md#against-030-and-a-run-without-a-fault) did not answer the fourth question: the p99 without any fault ranged from 64 to 1,573 ms. It needs hosts that are not shared.
+They leave one lead. The longest stalls, here and in the full fleet, are those of busy volumes on starved hosts, which suggests a backlog behind the client's window. That was not traced.
