@@ -28,6 +28,23 @@ def delete_volumes(cluster):
             cluster.run("volume", "detach", name, attachment["name"])
         cluster.run("volume", "unlock", name, "--force")
         cluster.run("volume", "delete", name, "--force")
+        cluster.deleted_names.add(name)
+
+
+class ReusedCluster(Cluster):
+    """A forced deletion that gets no reservation locks the name, which a later test may reuse."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.deleted_names = set()
+
+    def create_volume(self, name, *arguments, **options):
+        volume = super().create_volume(name, *arguments, **options)
+        # A volume that the test itself has deleted keeps its lock.
+        if name in self.deleted_names:
+            self.deleted_names.remove(name)
+            self.run("volume", "unlock", name, "--force")
+        return volume
 
 
 class SharedCluster:
@@ -40,7 +57,7 @@ class SharedCluster:
     def start(self):
         directory = self.cleanup_stack.enter_context(
             tempfile.TemporaryDirectory(prefix="buddy-test-"))
-        self.cluster = Cluster(f"{directory}/cluster")
+        self.cluster = ReusedCluster(f"{directory}/cluster")
         self.cleanup_stack.callback(self.cluster.down)
         self.cluster.up("--servers", SERVER_COUNT)
 
