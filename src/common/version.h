@@ -19,7 +19,10 @@ struct VersionRange {
   bool operator==(const VersionRange&) const = default;
 };
 
-inline constexpr VersionRange kReleaseVersions = {.max = 7, .min = 7};
+// The version that 0.5.0 adds.
+inline constexpr ClusterVersion kVersion8 = 8;
+
+inline constexpr VersionRange kReleaseVersions = {.max = kVersion8, .min = 7};
 // Stands for the next release in tests, and is supported only by buddy-next and the simulator. It
 // adds FrameType::kTestReport and LogEntry.add_test_report, and changes the store's superblock.
 inline constexpr ClusterVersion kTestVersion = kReleaseVersions.max + 1;

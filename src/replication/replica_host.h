@@ -35,6 +35,8 @@ class ReplicaHost : public ControlSender {
   virtual Store& get_store() = 0;
   // Identifies this process among those that have opened the store or a copy of it.
   virtual uint64_t get_incarnation() const = 0;
+  // The highest that this server has seen, also before a restart. Its peers may learn it later.
+  virtual ClusterVersion get_cluster_version() const = 0;
   virtual DiskScheduler& get_disk_scheduler() = 0;
   virtual ServerAdvice get_advice(VolumeId volume, MonotonicTime now) const = 0;
   // For the parents of clones.

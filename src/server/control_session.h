@@ -37,6 +37,10 @@ class ControlSession {
   // Until a controller has checked that the disk is not old, the store must not change.
   bool is_accepted() const { return is_accepted_; }
   uint64_t get_incarnation() const { return incarnation_; }
+  // See ReplicaHost::get_cluster_version.
+  ClusterVersion get_cluster_version() const {
+    return static_cast<ClusterVersion>(record_.cluster_version);
+  }
   // 0 without a session, or before the first acceptance.
   uint64_t get_session() const;
 

@@ -76,6 +76,7 @@ class DiskService final : private ReplicaHost {
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }
   uint64_t get_incarnation() const override { return control_.get_incarnation(); }
+  ClusterVersion get_cluster_version() const override { return control_.get_cluster_version(); }
   bool is_mass_failover() const override { return control_.is_mass_failover(); }
   uint64_t get_control_session() const override { return control_.get_session(); }
   void notify_when_durable(VolumeId volume) override { replicas_.notify_when_durable(volume); }

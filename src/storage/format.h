@@ -12,18 +12,22 @@
 
 namespace buddy::storage {
 
-// Covers every structure in this file, and the pages of sorted runs.
+// Covers every structure in this file, and the pages of sorted runs. A store is created in this
+// format, or converted to it when it opens. Only the superblock names a later one.
 // A new operation code needs a new version too: a program that does not know the code takes it for
 // damage, whereas it refuses an unknown version in the superblock.
 inline constexpr uint32_t kFormatVersion = 5;
+// That of kVersion8.
+inline constexpr uint32_t kFormatVersion6 = 6;
 // That of kTestVersion, whose superblock has its payload in reverse byte order.
-inline constexpr uint32_t kTestFormatVersion = kFormatVersion + 1;
+inline constexpr uint32_t kTestFormatVersion = kFormatVersion6 + 1;
 // Earlier versions lack some operations. Before version 3, the index is a radix tree per copy.
 inline constexpr uint32_t kMinFormatVersion = 1;
 
 // The format of the stores of a cluster with `version`.
 constexpr uint32_t get_format_version(ClusterVersion version) {
-  return version < kTestVersion ? kFormatVersion : kTestFormatVersion;
+  if (version < kVersion8) return kFormatVersion;
+  return version < kTestVersion ? kFormatVersion6 : kTestFormatVersion;
 }
 
 // A block's index in the file. Segment 0 holds only the fixed locations below.

@@ -11,6 +11,7 @@ namespace buddy {
 class MockHost : public ReplicaHost {
  public:
   MOCK_METHOD(uint64_t, get_incarnation, (), (const, override));
+  ClusterVersion get_cluster_version() const override { return kReleaseVersions.max; }
   MOCK_METHOD(SnapshotClient&, get_snapshot_client, (), (override));
   MOCK_METHOD(ImportLease*, find_import_lease, (VolumeId, Epoch), (override));
   MOCK_METHOD(Runtime&, get_runtime, (), (override));
