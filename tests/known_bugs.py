@@ -10,8 +10,13 @@
 """
 
 import contextlib
+import os
 
 import pytest
+
+expensive = pytest.mark.skipif(
+    "BUDDY_EXPENSIVE_TEST" not in os.environ,
+    reason="needs over a minute, or many cores or GiB; set BUDDY_EXPENSIVE_TEST")
 
 
 class KnownBugError(Exception):

@@ -1,0 +1,164 @@
+"""A key causes no effect that its role does not permit."""
+
+import contextlib
+import re
+import subprocess
+import threading
+import time
+
+from harness import SECTOR, run_buddy, wait_until
+from known_bugs import check_known_bug, known_bug
+from native_client import (ADMIN_REPLY_TYPE, ADMIN_REQUEST_TYPE, LEADERSHIP_TYPE,
+                           PROCESS_REPORT_TYPE, ROUTE_REQUEST_TYPE, TICKET_FIELD, Channel,
+                           LeaderChannel, create_key_file, decode_fields, encode_admin_request,
+                           encode_field, encode_fixed64)
+from queued_writer import STALL_BOUND_SECONDS
+from timed_export import TimedExport
+
+RECENT_REQUEST_COUNT = 4096  # The leader remembers this many changes.
+LIST_GUESTS_FIELD = 152
+
+
+@known_bug("the leader accepts a ticket that no leader has issued")
+def test_changes_succeed_after_a_forged_ticket(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    key_path = create_key_file(cluster, "nova", "orchestrator")
+    set_labels = encode_field(220, encode_field(1, "absent"))
+
+    def send_changes():
+        with contextlib.suppress(ConnectionError), LeaderChannel(cluster, key_path) as channel:
+            channel.call_batch([set_labels + encode_field(TICKET_FIELD,
+                                                          encode_field(1, 2**64 - 1))])
+            for _ in range(RECENT_REQUEST_COUNT // 512):
+                channel.call_batch([set_labels + encode_field(TICKET_FIELD, reply[TICKET_FIELD])
+                                    for reply in channel.call_batch([set_labels] * 512)])
+            return True
+
+    wait_until(send_changes, "one leader has answered all changes")
+    result = cluster.run("key", "revoke", "nova", check=False)
+    with check_known_bug():
+        assert result.returncode == 0, result.stderr
+
+
+@known_bug("the leader runs all waiting calls in one callback", is_intermittent=True)
+def test_list_requests_delay_no_failover(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    key_path = create_key_file(cluster, "monitor", "read-only")
+    cluster.run("volume", "create", "idle", "--count", 5000, "--size", "4K")
+    primary = cluster.create_volume("disk")["primary"]
+    export = TimedExport(cluster, "disk", STALL_BOUND_SECONDS)
+    export.handle.pwrite(SECTOR, 0)
+    cluster.wait_until_healthy()
+    requests = b"".join(encode_admin_request(encode_field(3, b"")) for _ in range(12_000))
+
+    def send_requests_once_leading(controller):
+        with contextlib.suppress(OSError), Channel(controller, key_path) as channel:
+            while not decode_fields(channel.receive_frame(LEADERSHIP_TYPE)[2]).get(1):
+                pass
+            channel.connection.sendall(requests)
+            while True:
+                channel.receive_frame()
+
+    controllers = cluster.get_processes("controller")
+    for controller in controllers.values():
+        threading.Thread(target=send_requests_once_leading, args=(controller,), daemon=True).start()
+    time.sleep(3)  # Each standby takes over from a blocked leader.
+    cluster.kill(primary)
+    outcome = export.write_data(0, SECTOR)
+    cluster.kill(*controllers)
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("a controller without a log knows no revocation", is_intermittent=True)
+def test_revoked_key_cannot_vouch_for_etcd_members(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    key_path = create_key_file(cluster, "former", "administrator")
+    config = key_path.with_suffix(".toml")
+    config.write_text(re.sub("key_file = .*", f'key_file = "{key_path}"',
+                             cluster.config.read_text()))
+    cluster.run("key", "revoke", "former")
+    names = ["etcd-1", "etcd-2", "controller-1", "controller-2"]
+    cluster.kill(*names, "etcd-3", "controller-3")
+    cluster.start(*names)
+    wait_until(lambda: "buddy vouch" in cluster.run("status", check=False).stderr,
+               "the etcd members wait for a vouch")
+    run_buddy("vouch", config=config, check=False)
+    has_leader = cluster.run("volume", "list", check=False).returncode == 0
+    with check_known_bug():
+        assert not has_leader
+
+
+class UnattachedGateway:
+    """Has a gateway's key and no attachment, but subscribes to `volume_id` and answers for it."""
+
+    def __init__(self, cluster, volume_id):
+        self.cluster, self.volume_id = cluster, volume_id
+        self.key_path = create_key_file(cluster, "host-b", "gateway")
+        self.received_names = set()
+        self.stop_event = threading.Event()
+        self.thread = threading.Thread(target=self.reconnect_until_stopped)
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.stop_event.set()
+        self.thread.join()
+
+    def reconnect_until_stopped(self):
+        while not self.stop_event.wait(0.1):
+            with contextlib.suppress(OSError), LeaderChannel(self.cluster,
+                                                             self.key_path) as channel:
+                self.serve_leader(channel)
+
+    def serve_leader(self, channel):
+        report = encode_field(1, encode_field(1, "gateway") + encode_field(2, "host-b")
+                              + encode_field(4, "0.4.0"))
+        guest = encode_field(1, "disk") + encode_field(2, "invented") + encode_field(3, "host-c")
+        channel.send_frame(ROUTE_REQUEST_TYPE, payload=encode_field(2, self.volume_id))
+        channel.connection.settimeout(0.2)
+        while not self.stop_event.is_set():
+            channel.send_frame(PROCESS_REPORT_TYPE, payload=report)
+            # RouteRequest.stalled_volumes
+            channel.send_frame(ROUTE_REQUEST_TYPE, payload=encode_field(30, self.volume_id))
+            with contextlib.suppress(TimeoutError):
+                request = decode_fields(channel.receive_frame(ADMIN_REQUEST_TYPE)[2])
+                self.received_names.add(decode_fields(request[LIST_GUESTS_FIELD])[1])
+                channel.send_frame(ADMIN_REPLY_TYPE, payload=encode_fixed64(1, request[1])
+                                   + encode_field(LIST_GUESTS_FIELD, encode_field(1, guest)))
+
+
+@known_bug("the leader does not check a subscriber's right to the volume", is_intermittent=True)
+def test_unattached_gateway_neither_learns_nor_changes_a_volumes_status(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    volume_id = cluster.create_volume("disk")["id"]
+    guests, states = set(), set()
+    with cluster.connect("disk") as handle, UnattachedGateway(cluster, volume_id) as gateway:
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            handle.pwrite(SECTOR, 0)
+            volume = cluster.get_volume("disk")
+            guests |= {guest["attachment"] for guest in volume["guests"] or []}
+            states.add(volume["state"])
+            time.sleep(0.2)
+    with check_known_bug():
+        assert (gateway.received_names, guests - {"test"}, states & {"unavailable"}) == (
+            set(), set(), set())
+
+
+@known_bug("only the import's volume is hidden, and not its snapshot")
+def test_import_can_neither_be_opened_nor_cloned(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    cluster.create_volume("secret", "1M", "--cell", 0)
+    cluster.write_volume("secret", SECTOR)
+    cluster.run("snapshot", "create", "secret@base")
+    cluster.run("volume", "clone", "secret@base", "clone", "--cell", 1)
+    (path,) = (f"{volume['name']}@content" for volume in cluster.run_json("volume", "list")
+               if volume["name"].startswith("imported-"))
+    is_readable = subprocess.run(["qemu-io", "-r", "-f", "raw", "-c", "read 0 512",
+                                  cluster.get_uri(path)]).returncode == 0
+    is_cloned = cluster.run("volume", "clone", path, "revived", check=False).returncode == 0
+    with check_known_bug():
+        assert (is_readable, is_cloned) == (False, False)

@@ -1,0 +1,113 @@
+"""No accepted input makes a record of the control log so large that a controller aborts."""
+
+import contextlib
+import os
+import time
+
+from background_commands import start_command, wait_for_exit
+from control_plane import bootstrap_etcd, destroy_control_plane, list_names
+from harness import KIB, wait_until
+from known_bugs import check_known_bug, expensive, known_bug
+from native_client import LeaderChannel, create_key_file, encode_field, encode_fixed64
+
+BLOCK_BYTES = 4 * KIB
+
+
+def list_failed_checks(cluster):
+    return [line for path in cluster.directory.glob("logs/controller-*.log")
+            for line in path.read_text().splitlines() if "check failed" in line]
+
+
+def create_keys_with_long_paths(cluster, directory):
+    """The records of these 150 keys have over 512 KiB, like those of 3,500 ordinary ones."""
+    directory = directory.joinpath(*["d" * 250] * 15)
+    directory.mkdir(parents=True)
+    for name in (f"key-{index}" for index in range(150)):
+        cluster.run("key", "create", name, "--role", "gateway", "--output", directory / name)
+
+
+def wait_for_exit_or_abort(cluster, command):
+    wait_until(lambda: list_failed_checks(cluster) or wait_for_exit(command, 0) is not None,
+               "the command ends, or a controller aborts", 180)
+
+
+@known_bug("the restore logs all keys as one record")
+def test_backup_with_many_keys_is_restored(create_cluster, scratch_directory):
+    cluster = create_cluster("--servers", 2)
+    create_keys_with_long_paths(cluster, scratch_directory)
+    cluster.run("control", "backup", scratch_directory / "backup")
+    destroy_control_plane(cluster)
+    bootstrap_etcd(cluster)
+    cluster.start(*list_names(cluster, "controller", None), "--flag", "restore")
+    with start_command(cluster, "control", "restore", scratch_directory / "backup") as restore:
+        wait_for_exit_or_abort(cluster, restore)
+        with check_known_bug():
+            assert list_failed_checks(cluster) == []
+        assert restore.returncode == 0, restore.stdout.read()
+
+
+@expensive
+@known_bug("a new cell logs all revocations as one record")
+def test_cell_is_added_after_many_revocations(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    servers = cluster.get_processes("server")
+    cluster.stop(*servers)  # Each would verify the whole list after every revocation.
+    for index in range(3700):
+        cluster.run("key", "revoke", f"key-{index}-".ljust(128, "k"), "--force")
+    cluster.start(*servers)
+    with start_command(cluster, "cluster", "up", "--dir", cluster.directory, "--cells", 2,
+                       "--servers", 6) as addition:
+        wait_for_exit_or_abort(cluster, addition)
+        time.sleep(3)  # The cells exchange their revocations in the background.
+        with check_known_bug():
+            assert list_failed_checks(cluster) == []
+        assert addition.returncode == 0, addition.stdout.read()
+
+
+@known_bug("the leader logs the unknown fields of a snapshot's group")
+def test_snapshot_request_with_a_large_unknown_field_aborts_no_controller(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    key_path = create_key_file(cluster, "nova", "orchestrator")
+    volume_id = cluster.create_volume("disk")["id"]
+    group = (encode_fixed64(1, 7) + encode_fixed64(2, 7) + encode_field(3, volume_id)
+             + encode_field(4, "disk") + encode_field(99, bytes(600 * KIB)))
+    create_snapshot = encode_field(
+        40, encode_field(1, "disk") + encode_field(2, "first") + encode_field(240, group))
+
+    def send_request():
+        with contextlib.suppress(ConnectionError), LeaderChannel(cluster, key_path) as channel:
+            return channel.call_with_ticket(create_snapshot)
+        return list_failed_checks(cluster)
+
+    wait_until(send_request, "the leader answers or aborts")
+    with check_known_bug():
+        assert list_failed_checks(cluster) == []
+
+
+@expensive
+@known_bug("the leader logs all truncated copies of a disk as one record")
+def test_dense_server_registers_after_damage_to_its_last_batch(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    server, _, drained_server = list_names(cluster, "server", 1)
+    controllers = list_names(cluster, "controller", 1)
+    cluster.run("server-admin", "drain", drained_server)
+    cluster.run("volume", "create", "disk", "--count", 60_000, "--size", "1M", "--cell", 1)
+    cluster.wait_until_healthy()
+    handle, block = cluster.open_export("disk0"), os.urandom(BLOCK_BYTES)
+    time.sleep(5)  # The stores finish their checkpoints.
+    cluster.kill(*controllers)  # No heartbeat then reports the write.
+    handle.pwrite(block, 0)
+    time.sleep(0.3)  # The store seals the batch.
+    cluster.kill(server)
+    with open(cluster.directory / f"data/{server}/loop-0.store", "r+b") as file:
+        os.pwrite(file.fileno(), bytes(3 * BLOCK_BYTES), file.read().index(block) - BLOCK_BYTES)
+    cluster.start(*controllers, server)
+
+    def is_healthy():
+        return cluster.run("status", "--wait", 1, "--volumes-only", check=False).returncode == 0
+
+    wait_until(lambda: list_failed_checks(cluster) or is_healthy(),
+               "the volumes heal, or a controller aborts", 300)
+    with check_known_bug():
+        assert list_failed_checks(cluster) == []
+    assert handle.pread(BLOCK_BYTES, 0) == block
