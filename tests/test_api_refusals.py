@@ -23,10 +23,11 @@ def read_logs(cluster, pattern):
     return "".join(path.read_text() for path in (cluster.directory / "logs").glob(pattern))
 
 
-def send_bytes(api, data):
+def send_bytes(api, *records):
     """Returns the status and the error code of the response."""
     with contextlib.closing(api.connect()) as connection:
-        connection.send(data)
+        for record in records:
+            connection.send(record)
         response = http.client.HTTPResponse(connection.sock)
         response.begin()
         body = json.loads(response.read())
@@ -99,13 +100,24 @@ def test_bad_requests_name_their_fault(cluster):
 @pytest.mark.shared_cluster
 def test_malformed_and_oversized_messages_are_refused_at_once(cluster):
     api = Api(cluster)
-    start = b"PUT /v1/volumes/disk HTTP/1.1\r\n"
+    start = b"PUT /v1/volumes/disk HTTP/1.1\r\nHost: api\r\n"
     assert send_bytes(api, b"\x00 garbage\r\n\r\n") == (400, "invalid_argument")
     assert send_bytes(api, start + b"X: " + b"x" * 9 * KIB) == (431, "too_large")
     assert send_bytes(api, start + b"Content-Length: 1000000000\r\n\r\n") == (413, "too_large")
     assert send_bytes(api, start + b"Transfer-Encoding: chunked\r\n\r\n20000\r\n") == (
         413, "too_large")
     assert api.send("PUT", "/volumes/disk", b" " * MIB).code == "too_large"
+
+
+def test_caller_without_a_token_cannot_exceed_the_header_limit(cluster):
+    api = Api(cluster)
+    start = b"GET /v1/openapi.json HTTP/1.1\r\nHost: api\r\n"
+    trailer = b"Transfer-Encoding: chunked\r\n\r\n0\r\nX: " + b"x" * 70_000 + b"\r\n\r\n"
+    assert send_bytes(api, start + trailer) == (431, "too_large")
+    # Each TLS record ends one byte after a field, which the parser can then consume.
+    records = [start + b"X", *[b": " + b"x" * KIB + b"\r\nX"] * 32, b": x\r\n\r\n"]
+    assert send_bytes(api, *records) == (431, "too_large")
+    assert api.call("GET", "/volumes")["volumes"] == []
 
 
 @pytest.mark.shared_cluster

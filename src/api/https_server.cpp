@@ -1,5 +1,6 @@
 #include "api/https_server.h"
 
+#include <array>
 #include <list>
 #include <thread>
 #include <utility>
@@ -8,11 +9,11 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ssl.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
 
+#include "api/http_request_parser.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -23,10 +24,8 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using Tcp = asio::ip::tcp;
 using TlsStream = beast::ssl_stream<beast::tcp_stream>;
-using Parser = http::request_parser<http::string_body>;
 
-constexpr size_t kMaxHeaderBytes = 8 * kKiB;
-constexpr size_t kMaxBodyBytes = 64 * kKiB;
+constexpr size_t kReadBytes = 4 * kKiB;
 constexpr size_t kMaxConnectionCount = 1024;
 // For each of the TLS handshake, a request's body and a response.
 constexpr Duration kTransferTimeout = 10s;
@@ -37,21 +36,6 @@ constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kAcceptRetryDelay = 50ms;
 
 constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
-
-// Empty if `error` has ended the connection.
-std::optional<HttpsResponse> make_parse_refusal(const beast::error_code& error) {
-  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
-    return make_error_response(431, "too_large",
-                               fmt::format("the header exceeds {} bytes", kMaxHeaderBytes));
-  }
-  if (error == http::error::body_limit) {
-    return make_error_response(413, "too_large",
-                               fmt::format("the body exceeds {} bytes", kMaxBodyBytes));
-  }
-  const beast::error_code end = http::error::end_of_stream;
-  if (error == end || error.category() != end.category()) return std::nullopt;
-  return make_error_response(400, "invalid_argument", "malformed request: " + error.message());
-}
 
 http::response<http::string_body> encode_response(HttpsResponse content, bool is_kept_alive) {
   http::response<http::string_body> response;
@@ -139,38 +123,41 @@ class BeastServer final : public HttpsServer {
     const std::string peer_host = connection.socket().remote_endpoint(error).address().to_string();
     connection.expires_after(kTransferTimeout);
     std::tie(error) = co_await stream->async_handshake(asio::ssl::stream_base::server, kAwait);
-    beast::flat_buffer input(kMaxHeaderBytes + kMaxBodyBytes);
+    std::string input;
     for (bool is_open = !error; is_open && acceptor_.is_open();)
       is_open = co_await serve_request(stream, input, peer_host);
 
     error = connection.socket().shutdown(Tcp::socket::shutdown_send, error);
     connection.expires_after(kLingerTimeout);
-    input.clear();
+    input.resize(kReadBytes);
     while (!error && acceptor_.is_open()) {
       std::tie(error, std::ignore) =
-          co_await connection.async_read_some(input.prepare(kMaxHeaderBytes), kAwait);
+          co_await connection.async_read_some(asio::buffer(input), kAwait);
     }
     waiting_streams_.erase(stream);
   }
 
   // Returns whether the connection can carry another request.
-  asio::awaitable<bool> serve_request(StreamList::iterator stream, beast::flat_buffer& input,
+  asio::awaitable<bool> serve_request(StreamList::iterator stream, std::string& input,
                                       const std::string& peer_host) {
-    Parser parser;
-    const beast::error_code error = co_await read_request(*stream, input, parser);
-    std::optional<HttpsResponse> content = make_parse_refusal(error);
-    if (error && !content) co_return false;
+    HttpRequestParser parser;
+    const std::optional<HttpRefusal> refusal = co_await read_request(*stream, input, parser);
+    if (!refusal && !parser.is_complete()) co_return false;
 
     busy_streams_.splice(busy_streams_.end(), waiting_streams_, stream);
-    auto& message = parser.get();
-    if (!error) {
+    auto& message = parser.get_request();
+    HttpsResponse content;
+    if (refusal) {
+      const char* code = refusal->status == 400 ? "invalid_argument" : "too_large";
+      content = make_error_response(static_cast<int>(refusal->status), code, refusal->message);
+    } else {
       const HttpsRequest request{
           std::string(message.method_string()), std::string(message.target()),
           std::string(message[http::field::authorization]), std::move(message.body()), peer_host};
       content = co_await run_handler(request);
     }
-    auto response = encode_response(std::move(content).value_or(HttpsResponse()),
-                                    !error && message.keep_alive() && acceptor_.is_open());
+    auto response = encode_response(std::move(content),
+                                    !refusal && message.keep_alive() && acceptor_.is_open());
     if (message.method() == http::verb::head) response.body().clear();
     waiting_streams_.splice(waiting_streams_.end(), busy_streams_, stream);
     get_lowest_layer(*stream).expires_after(kTransferTimeout);
@@ -178,22 +165,29 @@ class BeastServer final : public HttpsServer {
     co_return !write_error && response.keep_alive();
   }
 
-  static asio::awaitable<beast::error_code> read_request(TlsStream& stream,
-                                                         beast::flat_buffer& input,
-                                                         Parser& parser) {
-    parser.header_limit(kMaxHeaderBytes);
-    parser.body_limit(kMaxBodyBytes);
+  // If the connection ends, it returns no refusal and leaves the request incomplete.
+  static asio::awaitable<std::optional<HttpRefusal>> read_request(TlsStream& stream,
+                                                                  std::string& input,
+                                                                  HttpRequestParser& parser) {
     get_lowest_layer(stream).expires_after(kIdleTimeout);
-    auto [error, size_bytes] = co_await http::async_read_header(stream, input, parser, kAwait);
-    if (error || parser.is_done()) co_return error;
-    get_lowest_layer(stream).expires_after(kTransferTimeout);
-    if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
-      http::response<http::string_body> permission;
-      permission.result(http::status::continue_);
-      co_await http::async_write(stream, permission, kAwait);
+    for (;;) {
+      const bool had_header = parser.has_header();
+      std::optional<HttpRefusal> refusal = parser.consume_input(input);
+      if (refusal || parser.is_complete()) co_return refusal;
+      if (parser.has_header() && !had_header) {
+        get_lowest_layer(stream).expires_after(kTransferTimeout);
+        if (beast::iequals(parser.get_request()[http::field::expect], "100-continue")) {
+          http::response<http::string_body> permission;
+          permission.result(http::status::continue_);
+          co_await http::async_write(stream, permission, kAwait);
+        }
+      }
+      std::array<char, kReadBytes> buffer{};
+      const auto [error, size_bytes] =
+          co_await stream.async_read_some(asio::buffer(buffer), kAwait);
+      if (error) co_return std::nullopt;
+      input.append(buffer.data(), size_bytes);
     }
-    std::tie(error, size_bytes) = co_await http::async_read(stream, input, parser, kAwait);
-    co_return error;
   }
 
   asio::awaitable<HttpsResponse> run_handler(const HttpsRequest& request) {

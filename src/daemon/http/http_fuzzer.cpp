@@ -43,8 +43,8 @@ void run_connection(size_t part_bytes, ByteSpan input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 2) return 0;
   std::string text(data + 2, data + size);
-  if (data[0] % 4 == 1) text = "GET /api/volumes?" + text + " HTTP/1.1\r\n\r\n";
-  if (data[0] % 4 == 2) text = "GET /api/summary HTTP/1.1\r\n" + text + "\r\n\r\n";
+  if (data[0] % 4 == 1) text = "GET /api/volumes?" + text + " HTTP/1.0\r\n\r\n";
+  if (data[0] % 4 == 2) text = "GET /api/summary HTTP/1.0\r\n" + text + "\r\n\r\n";
   buddy::run_connection(data[1] + 1, std::as_bytes(std::span(text)));
   return 0;
 }

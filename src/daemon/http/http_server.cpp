@@ -2,10 +2,10 @@
 
 #include <sstream>
 
-#include <boost/beast/http/empty_body.hpp>
-#include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
+
+#include "api/http_request_parser.h"
 
 namespace buddy {
 namespace {
@@ -27,22 +27,20 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  private:
   void receive(ByteSpan bytes) {
     if (has_request_) return;
-    // The parser consumes nothing until the header is complete, and fails above 8 KiB.
     input_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-    boost::system::error_code error;
-    input_.erase(0, parser_.put(boost::asio::buffer(input_), error));
-    if (error == http::error::need_more || (!error && !parser_.is_header_done())) return;
+    const std::optional<HttpRefusal> refusal = parser_.consume_input(input_);
+    if (!refusal && !parser_.has_header()) return;
     has_request_ = true;
     stream_->set_receive_paused(true);
-    if (error) {
-      respond({.status = 400, .body = fmt::format("malformed request: {}\n", error.message())});
+    if (refusal) {
+      respond({.status = refusal->status, .body = refusal->message + "\n"});
     } else {
       route_request();
     }
   }
 
   void route_request() {
-    const auto& request = parser_.get();
+    const auto& request = parser_.get_request();
     const std::string target(request.target());
     const size_t path_size = std::min(target.find('?'), target.size());
     const auto route = routes_.find(target.substr(0, path_size));
@@ -69,7 +67,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     response.set("X-Content-Type-Options", "nosniff");
     response.keep_alive(false);
     response.content_length(content.body.size());
-    if (parser_.get().method() != http::verb::head) response.body() = std::move(content.body);
+    if (parser_.get_request().method() != http::verb::head)
+      response.body() = std::move(content.body);
     std::ostringstream text;
     text << response;
     stream_->send_copy(std::as_bytes(std::span(text.view())));
@@ -78,7 +77,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::unique_ptr<Stream> stream_;
   std::unique_ptr<Timer> deadline_;
   const HttpRoutes& routes_;
-  http::request_parser<http::empty_body> parser_;
+  HttpRequestParser parser_;
   std::string input_;
   bool has_request_ = false;
 };

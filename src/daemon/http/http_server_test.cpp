@@ -72,20 +72,20 @@ TEST_F(HttpServerTest, AnswersARequestThatArrivesByteByByte) {
 }
 
 TEST_F(HttpServerTest, OmitsTheBodyForHead) {
-  EXPECT_THAT(fetch_response("HEAD /now HTTP/1.1\r\n\r\n"),
+  EXPECT_THAT(fetch_response("HEAD /now HTTP/1.0\r\n\r\n"),
               AllOf(HasSubstr("Content-Length: 7"), EndsWith("\r\n\r\n")));
 }
 
 TEST_F(HttpServerTest, RejectsOtherRequests) {
-  EXPECT_THAT(fetch_response("GET /absent HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 404"));
-  EXPECT_THAT(fetch_response("DELETE /now HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 405"));
+  EXPECT_THAT(fetch_response("GET /absent HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(fetch_response("DELETE /now HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 405"));
   EXPECT_THAT(fetch_response("\x16\x03\x01\r\n\r\n"), StartsWith("HTTP/1.1 400"));
-  EXPECT_THAT(fetch_response("GET /" + std::string(10'000, 'x')), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(fetch_response("GET /" + std::string(10'000, 'x')), StartsWith("HTTP/1.1 431"));
 }
 
 TEST_F(HttpServerTest, IdleConnectionsNeitherBlockOthersNorLast) {
   for (size_t index = 0; index < kMaxHttpConnections; ++index) send_text(connect_client(), "G");
-  EXPECT_THAT(fetch_response("GET /now HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(fetch_response("GET /now HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 200"));
   EXPECT_TRUE(clients_.front().is_closed);
   world_.run_for(kHttpConnectionTimeout);
   EXPECT_THAT(clients_, testing::Each(testing::Field(&TestClient::is_closed, true)));
@@ -93,7 +93,7 @@ TEST_F(HttpServerTest, IdleConnectionsNeitherBlockOthersNorLast) {
 
 TEST_F(HttpServerTest, IgnoresAResponseForAClosedConnection) {
   TestClient& client = connect_client();
-  send_text(client, "GET /later HTTP/1.1\r\n\r\n");
+  send_text(client, "GET /later HTTP/1.0\r\n\r\n");
   world_.run_for(kHttpConnectionTimeout);
   deferred_responder_({});
   world_.run_for(1s);
