@@ -13,6 +13,7 @@ from api_client import Api, validate_response
 class DuplicatingHandler(http.server.BaseHTTPRequestHandler):
     def forward_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.before_request(self.command, self.path)
         responses = []
         for _ in range(2):
             with contextlib.closing(self.server.api.connect()) as connection:
@@ -20,7 +21,7 @@ class DuplicatingHandler(http.server.BaseHTTPRequestHandler):
                 response = connection.getresponse()
                 responses.append((response.status, response.read()))
         self.server.exchanges.append((self.command, urlsplit(self.path).path, responses))
-        status, content = responses[-1]
+        status, content = self.server.replace_response(self.command, self.path) or responses[-1]
         self.send_response(status)
         self.end_headers()
         self.wfile.write(content)
@@ -33,17 +34,23 @@ class DuplicatingHandler(http.server.BaseHTTPRequestHandler):
 
 @contextlib.contextmanager
 def run_duplicating_proxy(cluster):
-    """Yields its URL. Afterwards, it validates the responses, and that no repetition has failed."""
+    """Afterwards, it validates the responses, and that no repetition has failed.
+
+    The yielded proxy has `url`, and two hooks that take a request's method and target:
+    `before_request`, and `replace_response`, which can return another status and body.
+    """
     api = Api(cluster)
     host = urlsplit(api.access["url"]).hostname
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(next(cluster.directory.glob("config/api/*.pem")))
     with http.server.ThreadingHTTPServer((host, 0), DuplicatingHandler) as server:
         server.api, server.exchanges = api, []
+        server.url = f"https://{host}:{server.server_port}"
+        server.before_request = server.replace_response = lambda *_: None
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=(0.05,)).start()
         try:
-            yield f"https://{host}:{server.server_port}"
+            yield server
         finally:
             server.shutdown()
     assert server.exchanges

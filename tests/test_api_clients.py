@@ -140,7 +140,7 @@ def test_generated_client_covers_the_life_of_a_vm(cluster, exit_stack):
 def test_cinder_backend_repeats_each_step_and_fails_over(cluster, exit_stack):
     """tests/openstack runs the driver under Cinder itself."""
     api = Api(cluster)
-    proxy_url = exit_stack.enter_context(run_duplicating_proxy(cluster))
+    proxy_url = exit_stack.enter_context(run_duplicating_proxy(cluster)).url
     closed_url = api.access["url"].rpartition(":")[0] + ":1"
     backend = Backend(ApiClient([closed_url, proxy_url], api.access["key_file"],
                                 api.access["ca_file"], timeout_seconds=60))

@@ -27,11 +27,16 @@ def openstack_cluster():
 
 
 @pytest.fixture(scope="session")
-def openstack_services(openstack_cluster):
+def api_proxy(openstack_cluster):
+    with run_duplicating_proxy(openstack_cluster) as proxy:
+        yield proxy
+
+
+@pytest.fixture(scope="session")
+def openstack_services(openstack_cluster, api_proxy):
     with contextlib.ExitStack() as stack:
-        url = stack.enter_context(run_duplicating_proxy(openstack_cluster))
         services = OpenStack(openstack_cluster.directory.with_name("openstack"),
-                             {**Api(openstack_cluster).access, "url": url}, stack)
+                             {**Api(openstack_cluster).access, "url": api_proxy.url}, stack)
         for transport in ("nbd", "vhost-user"):
             services.create_type(transport, transport)
         services.create_type("limited", "nbd", consumer="back-end", total_iops_sec="5000")

@@ -1,19 +1,25 @@
 """The Cinder volume driver: volume_driver = buddy_openstack.cinder_driver.BuddyDriver."""
 
+import contextlib
 import logging
+from collections.abc import Iterator
 from typing import Any, Optional
 
-from cinder import exception, utils  # type: ignore[import]
+from cinder import context as cinder_context  # type: ignore[import]
+from cinder import coordination, exception, objects, utils
 from cinder.image import image_utils  # type: ignore[import]
 from cinder.volume import configuration, driver, volume_types, volume_utils  # type: ignore[import]
 from oslo_config import cfg  # type: ignore[import]
 
-from buddy_openstack.backend import Backend, BusyError, VolumeSpecification
+from buddy_openstack.backend import Backend, BusyError, VolumeSpecification, make_attachment_name
 from buddy_openstack.client import ApiClient, ApiError, Json
 
 LOG = logging.getLogger(__name__)
 GIB = 2**30
 COPY_COUNT = 2
+MAX_SNAPSHOT_COUNT = 64
+# Cinder stores the connector after initialize_connection, and passes it to terminate_connection.
+ATTACHMENT_ID_KEY = "buddy_attachment_id"
 LIMIT_NAMES = {"total_iops_sec": "max_operations_per_second",
                "total_bytes_sec": "max_bytes_per_second"}
 OPTIONS = [
@@ -47,12 +53,31 @@ def make_specification(volume: Any) -> VolumeSpecification:
                                get_limits(volume.volume_type_id))
 
 
+def list_connectors(volume: Any) -> list[Json]:
+    """Reads the database, because `volume` may be older. An unconnected attachment gives {}."""
+    attachments = objects.VolumeAttachmentList.get_all_by_volume_id(
+        cinder_context.get_admin_context(), volume.id)
+    return [attachment.connector or {} for attachment in attachments]
+
+
+@contextlib.contextmanager
+def translate_snapshot_limit() -> Iterator[None]:
+    """Cinder's image cache recovers from this exception."""
+    try:
+        yield
+    except ApiError as error:
+        if error.code == "limit_exceeded":
+            raise exception.SnapshotLimitReached(set_limit=MAX_SNAPSHOT_COUNT) from error
+        raise
+
+
 class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
-    VERSION = "0.4.0"
+    VERSION = "0.5.0"
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
+        self._rescheduled_names: dict[str, str] = {}  # By the volume's id in Cinder.
 
     @staticmethod
     def get_driver_options() -> list[Any]:
@@ -86,18 +111,28 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
         }
         try:
             self._backend.delete_temporary_snapshots()
-        except ApiError as error:
-            LOG.warning("cannot delete the temporary snapshots of clones: %s", error)
+            self._delete_abandoned_volumes()
+        except (ApiError, BusyError) as error:
+            LOG.warning("cannot delete temporary snapshots and abandoned volumes: %s", error)
 
-    def create_volume(self, volume: Any) -> None:
-        self._backend.create_volume(make_specification(volume))
+    def _delete_abandoned_volumes(self) -> None:
+        """Deletes what a failed creation has left, once Cinder has deleted that volume."""
+        for volume_id, name in list(self._rescheduled_names.items()):
+            if not objects.Volume.exists(cinder_context.get_admin_context(), volume_id):
+                self._backend.delete_volume(name)
+                self._rescheduled_names.pop(volume_id, None)
 
-    def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
-        self._backend.clone_snapshot(make_specification(volume), snapshot.volume_name,
-                                     snapshot.name)
+    def create_volume(self, volume: Any) -> Json:
+        return {"provider_id": self._backend.create_volume(make_specification(volume))}
 
-    def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
-        self._backend.clone_volume(make_specification(volume), src_vref.name)
+    def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> Json:
+        return {"provider_id": self._backend.clone_snapshot(
+            make_specification(volume), snapshot.volume_name, snapshot.name)}
+
+    def create_cloned_volume(self, volume: Any, src_vref: Any) -> Json:
+        with translate_snapshot_limit():
+            return {"provider_id": self._backend.clone_volume(make_specification(volume),
+                                                              src_vref.name)}
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
         self._backend.update_volume(volume.name, size_bytes=int(new_size) * GIB)
@@ -109,13 +144,20 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
         return True
 
     def delete_volume(self, volume: Any) -> None:
+        if volume.host is None:
+            # Cinder has scheduled a failed creation again. That attempt runs concurrently, and
+            # adopts whatever this one has created.
+            self._rescheduled_names[volume.id] = volume.name
+            return
         try:
-            self._backend.delete_volume(volume.name)
+            self._backend.delete_volume(volume.name, volume.provider_id)
         except BusyError as error:
             raise exception.VolumeIsBusy(volume_name=volume.name) from error
+        coordination.COORDINATOR.remove_lock(f"buddy-{volume.id}-*")
 
     def create_snapshot(self, snapshot: Any) -> None:
-        self._backend.create_snapshot(snapshot.volume_name, snapshot.name)
+        with translate_snapshot_limit():
+            self._backend.create_snapshot(snapshot.volume_name, snapshot.name)
 
     def delete_snapshot(self, snapshot: Any) -> None:
         try:
@@ -129,6 +171,9 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
             image_utils.fetch_to_raw(context, image_service, image_id, uri,
                                      self.configuration.volume_dd_blocksize, size=volume.size,
                                      run_as_root=False)
+
+    def clear_download(self, context: Any, volume: Any) -> None:
+        self._backend.delete_image_attachments(volume.name)
 
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any,
                              image_meta: Json) -> None:
@@ -145,11 +190,14 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def initialize_connection(self, volume: Any, connector: Json) -> Json:
         host = connector["host"]
-        is_read_only = (connector.get("mode") == "ro" or
-                        volume.admin_metadata.get("readonly") == "True")
-        attachment = self._backend.attach_volume(
-            volume.name, host, self.configuration.buddy_gateway_name.format(host=host),
-            self.configuration.buddy_transport, is_read_only)
+        # For a flag that is "False", Cinder also sets the mode "ro", but tells Nova "rw".
+        flag = volume.admin_metadata.get("readonly")
+        is_read_only = connector.get("mode") == "ro" if flag is None else flag == "True"
+        with self._get_lock(volume, host):
+            attachment = self._backend.attach_volume(
+                volume.name, host, self.configuration.buddy_gateway_name.format(host=host),
+                self.configuration.buddy_transport, is_read_only)
+        connector[ATTACHMENT_ID_KEY] = attachment["id"]
         # Cinder and Nova keep the value of the key "secret" out of their logs.
         address = attachment.get("uri") or attachment["socket"]
         return {"driver_volume_type": "buddy",
@@ -157,12 +205,29 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
                          "secret": address, "volume_id": volume.id, "discard": True}}
 
     def terminate_connection(self, volume: Any, connector: Optional[Json], **options: Any) -> None:
-        host = connector["host"] if connector else None
-        # Cinder's attachments at one host share one of Buddy's, which ends with the last of them.
-        hosts = [entry.connector.get("host") for entry in volume.volume_attachment
-                 if entry.connector]
-        if host is None or hosts.count(host) <= 1:
-            self._backend.detach_volume(volume.name, host)
+        if connector:
+            self._detach_host(volume, connector)
+            return
+        connectors = [entry.connector or {} for entry in volume.volume_attachment]
+        attachment_ids = [entry.get(ATTACHMENT_ID_KEY) for entry in connectors]
+        for attachment_id in attachment_ids or [None]:
+            self._backend.detach_volume(volume.name, None, attachment_id)
+
+    def _detach_host(self, volume: Any, connector: Json) -> None:
+        host, attachment_id = connector["host"], connector.get(ATTACHMENT_ID_KEY)
+        with self._get_lock(volume, host):
+            # Cinder's attachments at one host share one of Buddy's, which ends with the last.
+            user_count = sum(
+                entry.get("host") == host and
+                (attachment_id is None or entry.get(ATTACHMENT_ID_KEY) in (None, attachment_id))
+                for entry in list_connectors(volume))
+            if user_count <= 1:
+                self._backend.detach_volume(volume.name, host, attachment_id)
+
+    @staticmethod
+    def _get_lock(volume: Any, host: str) -> Any:
+        """Keeps a call from sharing an attachment that another call is about to delete."""
+        return coordination.COORDINATOR.get_lock(f"buddy-{volume.id}-{make_attachment_name(host)}")
 
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):

@@ -2,7 +2,6 @@
 
 import base64
 import http.client
-import itertools
 import json
 import random
 import ssl
@@ -15,7 +14,8 @@ from urllib.parse import quote, urlencode, urlsplit
 Json = dict[str, Any]
 
 RETRYABLE_CODES = ("unavailable", "too_many_requests")
-SOCKET_TIMEOUT_SECONDS = 45  # The API answers within about 30 s.
+CONNECT_TIMEOUT_SECONDS = 10  # Includes the TLS handshake.
+RESPONSE_TIMEOUT_SECONDS = 45  # The API answers within about 30 s.
 FIRST_RETRY_DELAY_SECONDS = 0.1
 MAX_RETRY_DELAY_SECONDS = 2.0
 
@@ -34,8 +34,8 @@ class ApiClient:
         if not urls or any(urlsplit(url).scheme != "https" for url in urls):
             raise ValueError(f"the API's URLs are {list(urls)}, expected https://HOST:PORT")
         self.timeout_seconds = timeout_seconds
-        self._urls = itertools.cycle(urls)
-        self._url = next(self._urls)
+        self._urls = list(urls)
+        self._first_url_index = 0  # Where the next call starts.
         self._key_path = Path(key_file)
         self._tls = ssl.create_default_context(cafile=ca_file)
 
@@ -47,23 +47,33 @@ class ApiClient:
             target += "?" + urlencode(query)
         deadline = time.monotonic() + self.timeout_seconds
         delay_seconds = FIRST_RETRY_DELAY_SECONDS
+        untrusted_urls = set()
+        url_index = self._first_url_index
         while True:
             try:
-                return self._send(method, target, body)
+                return self._send(self._urls[url_index], method, target, body)
             except ApiError as error:
-                if error.code not in RETRYABLE_CODES or time.monotonic() >= deadline:
+                if error.code == "untrusted_certificate":
+                    untrusted_urls.add(self._urls[url_index])
+                elif error.code not in RETRYABLE_CODES:
                     raise
-            self._url = next(self._urls)
+                next_index = (url_index + 1) % len(self._urls)
+                if self._first_url_index == url_index:
+                    self._first_url_index = next_index
+                url_index = next_index
+                if time.monotonic() >= deadline or untrusted_urls == set(self._urls):
+                    raise
             time.sleep(random.uniform(delay_seconds / 2, delay_seconds))
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
-    def _send(self, method: str, target: str, body: Optional[Json]) -> Json:
+    def _send(self, url: str, method: str, target: str, body: Optional[Json]) -> Json:
         # Reading the file each time picks up `buddy key rotate`.
         token = base64.b64encode(self._key_path.read_bytes()).decode()
-        url = self._url
         connection = http.client.HTTPSConnection(urlsplit(url).netloc, context=self._tls,
-                                                 timeout=SOCKET_TIMEOUT_SECONDS)
+                                                 timeout=CONNECT_TIMEOUT_SECONDS)
         try:
+            connection.connect()
+            connection.sock.settimeout(RESPONSE_TIMEOUT_SECONDS)
             connection.request(method, target, None if body is None else json.dumps(body),
                                {"Authorization": f"Bearer {token}",
                                 "Content-Type": "application/json"})
