@@ -4,8 +4,8 @@
 
 namespace buddy {
 
-// Requires that nothing of kTestVersion is sent or stored before the control log has enabled it.
-// The state machine itself refuses such a log entry.
+// Requires that no store has a format, and no server sends the frame of kTestVersion, before the
+// control log has enabled that version. The state machine itself refuses such a log entry.
 class VersionChecker {
  public:
   explicit VersionChecker(Deployment& deployment);
@@ -14,8 +14,8 @@ class VersionChecker {
   void check_frame(const ObservedFrame& frame);
 
   Deployment& deployment_;
-  // A restore may undo it in the log.
-  bool was_finalized_ = false;
+  // The highest so far, because a restore may lower it in the log.
+  ClusterVersion enabled_version_ = 0;
 };
 
 }  // namespace buddy

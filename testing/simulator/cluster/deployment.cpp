@@ -61,6 +61,7 @@ Deployment::Deployment(ClusterOptions options)
       log_(world_),
       frame_monitor_(world_.get_network(), options_.cell),
       state_machine_(std::make_unique<StateMachine>()) {
+  world_.set_new_host_versions(options_.versions);
   if (options_.is_verbose) {
     set_log_sink(LogLevel::kDebug,
                  [this](LogLevel, std::string_view event, std::string_view fields) {
@@ -118,7 +119,7 @@ std::string Deployment::add_cell_prefix(std::string_view name) const {
 }
 
 void Deployment::replace_administrator(SimulatedHost& host) {
-  host.set_versions(kTestReleaseVersions);
+  host.set_versions({.max = kTestVersion, .min = kReleaseVersions.min});
   administrator_ = std::make_unique<SimulatedAdministrator>(
       host, controller_addresses_, kClusterCredential, list_root_addresses(options_.cell));
 }

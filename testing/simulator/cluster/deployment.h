@@ -17,6 +17,10 @@ namespace buddy {
 
 class StateMachine;
 
+// A process with these stands for the previous release.
+inline constexpr VersionRange kPreviousReleaseVersions = {.max = kReleaseVersions.min,
+                                                          .min = kReleaseVersions.min};
+
 struct ClusterOptions {
   // Server n is in zone n % zone_count, and each zone has two racks.
   uint32_t server_count = 4;
@@ -37,6 +41,8 @@ struct ClusterOptions {
   bool has_guest_proxy = true;    // See GuestOptions::has_proxy.
   // Unless 0, server n has the physical_host n % host_count. It still fails by itself.
   uint32_t host_count = 0;
+  // Of the processes. The cluster starts at the highest.
+  VersionRange versions = kReleaseVersions;
   // Prints every fault, log record and message on standard output.
   bool is_verbose = false;
   // Set by SimulatedCells.

@@ -1,4 +1,5 @@
-// Upgrades to kTestVersion. VersionChecker requires that nothing uses it before the finalization.
+// Upgrades to kTestVersion, and from the previous release. VersionChecker requires that nothing
+// uses a version before its finalization.
 
 #include <gmock/gmock.h>
 
@@ -172,6 +173,35 @@ TEST_F(UpgradeTest, PreviousReleaseRestoresNoLaterBackupAndAdmitsNoConvertedServ
   EXPECT_THAT(restore_result_.error().message, HasSubstr("supports at most"));
   restore_backup(earlier_backup);
   EXPECT_THAT(get_finding("server_refused"), HasSubstr("upgrade the controllers"));
+}
+
+class PreviousReleaseUpgradeTest : public UpgradeTest {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = make_options();
+    options.versions = kPreviousReleaseVersions;
+    start_cluster(options);
+  }
+
+  void expect_store_format(uint32_t expected) {
+    for (const SimulatedServer& server : cluster->get_servers())
+      EXPECT_EQ(server.list_stores().at(0)->get_format_version(), expected) << server.get_name();
+  }
+};
+
+TEST_F(PreviousReleaseUpgradeTest, IsTakenBackAndRepeatedAndFinalized) {
+  install_everywhere(kReleaseVersions);
+  install_everywhere(kPreviousReleaseVersions);
+  expect_convergence();
+  install_everywhere(kReleaseVersions);
+  ASSERT_EQ(get_cluster_version(), 7);
+  expect_store_format(5);
+
+  EXPECT_EQ(finalize_upgrade(), "");
+  EXPECT_EQ(get_cluster_version(), 8);
+  expect_store_format(6);
+  install_everywhere(kReleaseVersions);
+  expect_convergence();
 }
 
 }  // namespace

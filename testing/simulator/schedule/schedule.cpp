@@ -24,8 +24,20 @@ constexpr std::string_view kVouchAdvice = "run `buddy vouch` if";
 constexpr double kRestoreProbability = 0.15;
 // The seeds that are multiples of this begin with a gray fault.
 constexpr uint64_t kGrayFaultPeriod = 11;
-// The seeds that are multiples of this mix releases.
+// Of this many consecutive seeds, one upgrades to the next release, and one from the previous.
 constexpr uint64_t kMixedReleasePeriod = 5;
+
+struct Upgrade {
+  VersionRange from;
+  VersionRange to;
+};
+
+std::optional<Upgrade> select_upgrade(uint64_t seed, bool holds_faults) {
+  if (holds_faults) return std::nullopt;
+  if (seed % kMixedReleasePeriod == 0) return Upgrade{kReleaseVersions, kTestReleaseVersions};
+  if (seed % kMixedReleasePeriod == 3) return Upgrade{kPreviousReleaseVersions, kReleaseVersions};
+  return std::nullopt;
+}
 
 template <typename Value>
 Value select_value(Random& random, std::initializer_list<Value> values) {
@@ -89,9 +101,8 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
   Random& random = cluster.get_world().get_random();
   cluster.set_sample_probabilities(/*for_acknowledgements=*/0.01, /*for_records=*/0.2);
   randomize_environment(cluster);
-  const bool mixes_releases =
-      !holds_faults && cluster.get_options().seed % kMixedReleasePeriod == 0;
-  if (mixes_releases) cluster.get_world().set_new_host_versions(kTestReleaseVersions);
+  const std::optional<Upgrade> upgrade = select_upgrade(cluster.get_options().seed, holds_faults);
+  if (upgrade) cluster.get_world().set_new_host_versions(upgrade->to);
   Workload workload(cluster);
   RETURN_IF_ERROR(create_volumes(cluster, workload));
 
@@ -109,7 +120,7 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
     }
   } else {
     std::optional<ReleaseMixer> mixer;
-    if (mixes_releases) mixer.emplace(cluster);
+    if (upgrade) mixer.emplace(cluster, upgrade->from, upgrade->to);
     cluster.run_for(random.generate_between(5s, 30s));
   }
   cluster.check_all_copies();
@@ -286,6 +297,8 @@ ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_optio
   if (schedule_options.cell_count > 1) return run_cell_schedule(seed, schedule_options);
   ClusterOptions options = generate_options(seed);
   options.is_verbose = schedule_options.is_verbose;
+  if (const std::optional<Upgrade> upgrade = select_upgrade(seed, schedule_options.holds_faults))
+    options.versions = upgrade->from;
   SimulatedCluster cluster(std::move(options));
   Observations& observations = cluster.get_observations();
   std::optional<LineageWorkload> lineage;
