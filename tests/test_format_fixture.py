@@ -7,9 +7,13 @@ import subprocess
 import pytest
 
 from format_fixture import SERVER_COUNT, generate_data
+from gateway_state_fixture import GUEST_BYTE, create_portable_gateway
 from harness import MIB, REPOSITORY, SECTOR, wait_until
+from nbd_tools import get_refusal, start_qemu
+from proxies import start_proxy
 from test_damage import BLOCK_BYTES, get_store
 from test_store_damage import list_quarantined_stores, read_manifest_location, write_zeros
+from vhost_user import READ, STATUS_OK, FrontEnd
 
 ARCHIVES = sorted((REPOSITORY / "tests/fixtures").glob("*.tar.xz"))
 
@@ -82,6 +86,24 @@ def test_released_formats_open_with_their_data(create_cluster, archive):
     for name in volumes:
         cluster.write_volume(name, SECTOR)
         assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+
+
+def test_released_gateway_state_continues_its_clients(create_cluster, exit_stack):
+    archive = REPOSITORY / "tests/fixtures/upgrade/gateway-state-1.tar.xz"
+    cluster, _ = start_archived_cluster(create_cluster, archive)
+    gateway, prefix = create_portable_gateway(cluster)
+    subprocess.run(["tar", "--extract", "--file", archive, "--directory", cluster.directory,
+                    gateway.state_directory.name], check=True)
+    gateway.start(prefix)
+    exit_stack.callback(gateway.kill)
+
+    (path,) = wait_until(lambda: list(cluster.directory.glob("vhost-*")), "the socket exists")
+    with FrontEnd(str(path)) as guest:
+        assert guest.wait_for_result(guest.submit(READ, output_bytes=512)) == (
+            STATUS_OK, bytes([GUEST_BYTE]) * 512)
+    with start_proxy(gateway) as proxy, start_qemu(proxy, 30, "resumed") as guest:
+        assert guest.read() == GUEST_BYTE and guest.write(0x12)
+        assert "deleted and created again" in get_refusal(proxy.get_uri("recreated"))
 
 
 def read_run_seeds(store):

@@ -1,15 +1,22 @@
 """Rolling restarts and upgrades."""
 
+import functools
 import json
 import os
 import runpy
 import subprocess
 
+import pytest
+
 from format_fixture import SERVER_COUNT
-from harness import BUDDY, NEXT_BUDDY, REPOSITORY, Cluster, run_buddy, wait_until
-from upgrades import (FAST_RETURN, count_log_lines, list_stores, read_store_formats,
+from gateways import Gateway
+from harness import BUDDY, GATEWAY_NAME, NEXT_BUDDY, REPOSITORY, Cluster, run_buddy, wait_until
+from nbd_tools import start_qemu
+from proxies import start_proxy
+from upgrades import (FAST_RETURN, PREVIOUS_BUDDY, count_log_lines, list_stores, read_store_formats,
                       restart_cluster, rotate_keys_during_kills, upgrade_during_kills)
-from verified_load import start_client_programs
+from verified_load import start_client_programs, start_vhost_user_load
+from vhost_user import READ, STATUS_OK, WRITE, FrontEnd, attach_socket
 
 FAKE_SSH = """#!/bin/sh
 # Stands for `ssh -n HOST systemctl VERB buddy-ROLE@NAME...`.
@@ -25,21 +32,68 @@ esac
 """
 
 
+@pytest.fixture
+def create_previous_cluster(create_cluster):
+    assert PREVIOUS_BUDDY.exists(), f"run scripts/build-previous-release to get {PREVIOUS_BUDDY}"
+    return functools.partial(create_cluster, executable=PREVIOUS_BUDDY)
+
+
+def check_old_release_is_refused(upgraded, old_executable):
+    assert "cannot be taken back" in restart_cluster(upgraded, old_executable).stderr
+    upgraded.stop("server-1")
+    content = list_stores(upgraded)[0].read_bytes()
+    assert "start the later release" in Cluster(
+        upgraded.directory, executable=old_executable).run_failing(
+            "cluster", "start", "--dir", upgraded.directory, "server-1")
+    assert list_stores(upgraded)[0].read_bytes() == content
+    upgraded.start("server-1")
+    upgraded.wait_until_healthy()
+
+
+def test_previous_release_is_upgraded_under_load(create_previous_cluster):
+    cluster = create_previous_cluster("--servers", 6, *FAST_RETURN)
+    upgraded = Cluster(cluster.directory)
+    assert (cluster.get_status()["cluster_version"], read_store_formats(cluster)) == (7, {5})
+    cluster.create_volume("vhost")
+    with (start_vhost_user_load(attach_socket(cluster, GATEWAY_NAME, volume_name="vhost")),
+          start_client_programs(upgraded) as check_clients):
+        upgrade_during_kills(cluster, check_clients, PREVIOUS_BUDDY, BUDDY)
+        check_old_release_is_refused(upgraded, PREVIOUS_BUDDY)
+    assert upgraded.get_status()["recopy"]["full_copy_bytes"] == 0
+
+
+def test_each_release_continues_from_the_state_of_a_killed_gateway(create_previous_cluster,
+                                                                   exit_stack):
+    cluster = create_previous_cluster("--servers", 3)
+    gateway = exit_stack.enter_context(Gateway(cluster, executable=PREVIOUS_BUDDY))
+    for name in ("disk", "unidentified"):
+        cluster.create_volume(name)
+    guest = exit_stack.enter_context(FrontEnd(attach_socket(cluster, gateway.name)))
+    proxy = exit_stack.enter_context(start_proxy(gateway))
+    qemu = exit_stack.enter_context(start_qemu(proxy, 60, "unidentified"))
+    assert qemu.write(0x11)
+    controllers = list(cluster.get_processes("controller"))
+    for byte, gateway.executable in enumerate((BUDDY, PREVIOUS_BUDDY, BUDDY), start=1):
+        sector = bytes([byte]) * 512
+        assert guest.wait_for_result(guest.submit(WRITE, 0, sector))[0] == STATUS_OK
+        # The vhost-user guest then needs the stored route.
+        cluster.stop(*controllers)
+        gateway.kill()
+        pending_read = guest.submit(READ, output_bytes=len(sector))
+        gateway.start()
+        assert guest.wait_for_result(pending_read) == (STATUS_OK, sector)
+        cluster.start(*controllers)
+        assert qemu.read() == 0x11
+    assert qemu.write(0x12)
+
+
 def test_upgrade_and_rotation_under_load_close_no_connection(create_cluster):
     cluster = create_cluster("--servers", 6, *FAST_RETURN)
     upgraded = Cluster(cluster.directory, executable=NEXT_BUDDY)
     with start_client_programs(upgraded) as check_clients:
         upgrade_during_kills(cluster, check_clients)
         rotate_keys_during_kills(upgraded, check_clients)
-
-        assert "cannot be taken back" in restart_cluster(upgraded, BUDDY).stderr
-        upgraded.stop("server-1")
-        content = list_stores(cluster)[0].read_bytes()
-        assert "start the later release" in cluster.run_failing(
-            "cluster", "start", "--dir", cluster.directory, "server-1")
-        assert list_stores(cluster)[0].read_bytes() == content
-        upgraded.start("server-1")
-        upgraded.wait_until_healthy()
+        check_old_release_is_refused(upgraded, BUDDY)
     assert upgraded.get_status()["recopy"]["full_copy_bytes"] == 0
 
 

@@ -6,9 +6,12 @@ import os
 import random
 import struct
 import time
+from pathlib import Path
 
-from harness import BUDDY, NEXT_BUDDY, Cluster, wait_until
+from harness import BUDDY, NEXT_BUDDY, REPOSITORY, Cluster, wait_until
 
+PREVIOUS_BUDDY = Path(os.environ.get("BUDDY_PREVIOUS_EXECUTABLE",
+                                     REPOSITORY / "build/previous-release/buddy"))
 FAST_RETURN = ("--set", "settings.hold_down_seconds=1", "--set", "settings.max_hold_down_seconds=1")
 
 
@@ -73,30 +76,31 @@ def roll_out_during_kills(cluster, executable):
         str(executable.resolve())}
 
 
-def upgrade_during_kills(cluster, check_clients):
+def upgrade_during_kills(cluster, check_clients, old_executable=BUDDY, new_executable=NEXT_BUDDY):
     """Upgrades, goes back, upgrades again and finalizes."""
-    upgraded = Cluster(cluster.directory, executable=NEXT_BUDDY)
+    upgraded = Cluster(cluster.directory, executable=new_executable)
     version = cluster.get_status()["cluster_version"]
     [store_format] = read_store_formats(cluster)
-    for step, executable in {"upgrade": NEXT_BUDDY, "downgrade": BUDDY,
-                             "second upgrade": NEXT_BUDDY}.items():
+    for step, executable in {"upgrade": new_executable, "downgrade": old_executable,
+                             "second upgrade": new_executable}.items():
         roll_out_during_kills(cluster, executable)
         assert cluster.get_status()["cluster_version"] == version
         assert read_store_formats(cluster) == {store_format}
         check_clients(step)
-    assert restart_cluster(cluster, BUDDY, "gateway-1").returncode == 0
+    assert restart_cluster(cluster, old_executable, "gateway-1").returncode == 0
     assert "not supported by gateway-1" in upgraded.run_failing("upgrade", "finalize")
     assert count_log_lines(cluster, "controller", "test_report_received") == 0
 
-    assert restart_cluster(cluster, NEXT_BUDDY, "gateway-1").returncode == 0
+    assert restart_cluster(cluster, new_executable, "gateway-1").returncode == 0
     error = cluster.run_failing("upgrade", "finalize")
     assert "upgrade this command" in error, error
     assert upgraded.run_json("upgrade", "status")["outdated_processes"] == []
     assert upgraded.run_json("upgrade", "finalize")["cluster_version"] == version + 1
     kill_server_and_leader(upgraded)
     wait_until(lambda: read_store_formats(cluster) == {store_format + 1}, "the conversions")
-    assert count_log_lines(cluster, "controller", "test_report_received") >= len(
-        list_stores(cluster))
+    if new_executable == NEXT_BUDDY:
+        assert count_log_lines(cluster, "controller", "test_report_received") >= len(
+            list_stores(cluster))
     check_clients("finalization")
 
 

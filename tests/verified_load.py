@@ -1,5 +1,6 @@
 """A background NBD writer that remembers what the cluster has acknowledged."""
 
+import concurrent.futures
 import contextlib
 import json
 import random
@@ -11,6 +12,7 @@ import nbd
 
 from harness import MIB, wait_until
 from nbd_tools import start_qemu_io, start_tool
+from vhost_user import READ, STATUS_OK, WRITE, FrontEnd
 
 BLOCK_BYTES = 4096
 
@@ -129,3 +131,32 @@ def start_client_programs(cluster):
         (job,) = json.loads(output[output.index("{"):])["jobs"]
         assert job["error"] == 0 and job["read"]["total_ios"] > 0
         print(f"fio: longest write {job['write']['lat_ns']['max'] / 1e9:.2f} s")
+
+
+@contextlib.contextmanager
+def start_vhost_user_load(socket_path, block_count=16):
+    """Writes and reads back batches of blocks, on a connection that must never close."""
+    stop_event = threading.Event()
+
+    def run_batch(guest):
+        blocks = {index * BLOCK_BYTES: random.randbytes(BLOCK_BYTES)
+                  for index in range(block_count)}
+        for number in [guest.submit(WRITE, offset, data) for offset, data in blocks.items()]:
+            assert guest.wait_for_result(number) == (STATUS_OK, b"")
+        reads = [guest.submit(READ, offset, output_bytes=BLOCK_BYTES) for offset in blocks]
+        assert [guest.wait_for_result(number) for number in reads] == [
+            (STATUS_OK, data) for data in blocks.values()]
+
+    def run_load(guest):
+        while not stop_event.wait(0.05):
+            run_batch(guest)
+
+    with FrontEnd(socket_path) as guest, concurrent.futures.ThreadPoolExecutor() as pool:
+        load = pool.submit(run_load, guest)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        load.result()
+        run_batch(guest)
+        assert guest.connection_count == 1

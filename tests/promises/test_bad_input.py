@@ -13,7 +13,7 @@ import pytest
 from harness import MIB
 from transports import NBD_REQUEST_MAGIC, NbdSession, connect_socket
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 CONTROLLER_SERVICE, SERVER_SERVICE = 1, 2
 SERVICE_NAMES = {CONTROLLER_SERVICE: "controller", SERVER_SERVICE: "server"}
 CLIENT_PRINCIPAL = struct.pack("<QBB6x128s", 0, 6, 0, b"client")
