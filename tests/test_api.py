@@ -275,3 +275,15 @@ def test_cells_and_the_loss_of_leaders(create_cluster):
     assert api.list_names(cell=0) == [["cell0-0", "cell0-1", "cell0-2"]]
     assert api.call("GET", "/status")["silent_cells"] == [1]
     assert api.create_volume("new")["cell"] == 0
+
+
+@pytest.mark.shared_cluster
+def test_concurrent_vhost_user_attaches_with_one_key_succeed(cluster, api):
+    volumes = [api.create_volume(f"disk{index}") for index in range(8)]
+
+    def attach_volume(volume):
+        return api.send("PUT", f"/volumes/{volume['name']}/attachments/vm", {
+            "volume_id": volume["id"], "gateway": GATEWAY_NAME, "transport": "vhost-user"}).status
+
+    with ThreadPoolExecutor(len(volumes)) as pool:
+        assert set(pool.map(attach_volume, volumes)) == {200}

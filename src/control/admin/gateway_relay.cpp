@@ -5,13 +5,21 @@
 namespace buddy {
 
 void GatewayRelay::handle_request(ConnectionId connection, const proto::AdminRequest& request) {
-  calls_.erase(connection);
   const Result<std::set<ConnectionId>> gateways = select_gateways(request);
   if (!gateways || gateways->empty()) {
     return send_admin_result(connections_, connection, request.request_id(),
                              gateways.map([](const auto&) {}));
   }
-  calls_[connection] = {request.request_id(), *gateways};
+  std::list<Call>& calls = calls_[connection];
+  if (calls.size() == kMaxCallsPerConnection) {
+    send_admin_result(connections_, connection, calls.front().request_id,
+                      make_error(ErrorCode::kUnavailable,
+                                 "the gateway has not answered before {} later requests of this "
+                                 "connection",
+                                 kMaxCallsPerConnection));
+    calls.pop_front();
+  }
+  calls.push_back({request.request_id(), *gateways});
   for (const ConnectionId gateway : *gateways) {
     connections_.send_message(gateway, FrameType::kAdminRequest, request);
   }
@@ -53,18 +61,19 @@ Result<std::set<ConnectionId>> GatewayRelay::select_gateways(
 void GatewayRelay::merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
                                const proto::AdminReply& reply) {
   for (auto entry = calls_.begin(); entry != calls_.end();) {
-    auto& [caller, call] = *entry;
-    if (request_id.value_or(call.request_id) == call.request_id &&
-        call.awaited_gateways.erase(gateway) > 0) {
+    const ConnectionId caller = entry->first;
+    entry->second.remove_if([&](Call& call) {
+      if (request_id.value_or(call.request_id) != call.request_id ||
+          call.awaited_gateways.erase(gateway) == 0) {
+        return false;
+      }
       call.reply.MergeFrom(reply);
-    }
-    if (!call.awaited_gateways.empty()) {
-      ++entry;
-      continue;
-    }
-    call.reply.set_request_id(call.request_id);
-    connections_.send_message(caller, FrameType::kAdminReply, call.reply);
-    entry = calls_.erase(entry);
+      if (!call.awaited_gateways.empty()) return false;
+      call.reply.set_request_id(call.request_id);
+      connections_.send_message(caller, FrameType::kAdminReply, call.reply);
+      return true;
+    });
+    entry = entry->second.empty() ? calls_.erase(entry) : std::next(entry);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 
@@ -13,6 +14,9 @@ namespace buddy {
 // Nothing is durable: the requests can be repeated, and each gateway stores its own sockets.
 class GatewayRelay {
  public:
+  // Callers give up without notice, so a further request fails the connection's oldest one.
+  static constexpr size_t kMaxCallsPerConnection = 1024;
+
   GatewayRelay(const ClusterState& state, ConnectionTable& connections,
                const ProcessRegistry& processes, const SubscriptionTable& subscriptions)
       : state_(state),
@@ -24,7 +28,7 @@ class GatewayRelay {
     return request.has_open_socket() || request.has_check_sockets() || request.has_list_guests();
   }
 
-  // Replaces the connection's unanswered request.
+  // A connection may have several unanswered requests, because an API shares one among its callers.
   void handle_request(ConnectionId connection, const proto::AdminRequest& request);
   void handle_reply(ConnectionId gateway, const proto::AdminReply& reply);
   void handle_closed_connection(ConnectionId connection);
@@ -45,7 +49,7 @@ class GatewayRelay {
   ConnectionTable& connections_;
   const ProcessRegistry& processes_;
   const SubscriptionTable& subscriptions_;
-  std::map<ConnectionId, Call> calls_;  // By caller.
+  std::map<ConnectionId, std::list<Call>> calls_;  // By caller, oldest first. No list is empty.
 };
 
 }  // namespace buddy
