@@ -19,6 +19,7 @@
 #include "common/recycling_allocator.h"
 #include "common/suggestion.h"
 #include "common/version.h"
+#include "runtime/daemon_log.h"
 
 namespace buddy {
 namespace {
@@ -171,6 +172,7 @@ int run_program(int argument_count, char** arguments, bool is_json_requested) {
     return kUsageExitStatus;
   }
   Result<> result = selected->command->run(global);
+  flush_daemon_log();  // The error must be the last line of a daemon's log.
   if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && result) {
     result = make_error(ErrorCode::kIoError, "cannot write the standard output: {}",
                         std::strerror(errno));
