@@ -70,6 +70,7 @@ class BuddyVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
         name = hashlib.sha256(f"{instance.uuid} {data['volume_id']}".encode()).hexdigest()[:32]
         link = Path(nova.conf.CONF.state_path, "buddy", name)
         link.parent.mkdir(exist_ok=True)
+        link.parent.chmod(0o711)  # The links are as secret as the sockets.
         link.unlink(missing_ok=True)
         link.symlink_to(data["secret"])
         data["socket_link"] = str(link)

@@ -17,3 +17,9 @@ The count follows a zero byte after the path, so existing records decode as befo
 
 **Tests.** `test_guest_that_is_fenced_before_a_replacement_gets_an_error`, `test_guest_whose_attachment_has_ended_gets_an_error_after_crashes` and
 `VhostUserTest.SocketOfAnEndedAttachmentAwaitsItsFrontEndForAMinute`.
+
+**The minute was not enough.** The model that listed the known bugs pointed out that a QEMU with a long `reconnect`, or a stopped one, still hung. The two
+options combine: the record now also has the front ends' processes, between the zero byte and the count, where 0.4.0 ignores them. The socket remains while
+one of them runs and has not returned. The minute remains for processes that the gateway cannot see, or that do not fit into the record. Waiting for those
+without a limit would leave a socket and a record behind for every such VM that exits while its gateway is down. The cost is one more write of the record per
+connection. The test is `VhostUserTest.SocketOfAnEndedAttachmentAwaitsAVisibleFrontEndWhileThatRuns`.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -18,10 +19,16 @@ constexpr size_t kMaxConnectionCount = 4;
 constexpr Duration kCheckInterval = 60s;
 
 // The endpoint's text, a space and the socket's path follow it. If the socket has connections, a
-// zero byte and one byte with their number come last.
+// zero byte, as many StoredProcess as fit, and one byte with the number of connections come last.
 struct RecordHeader {
   uint64_t size_bytes = 0;
   uint64_t is_read_only = 0;
+};
+struct StoredProcess {
+  uint32_t boot_hash = 0;
+  uint32_t pid_namespace = 0;
+  uint64_t pid = 0;
+  uint64_t start_ticks = 0;
 };
 constexpr size_t kRecordTrailerBytes = 2;
 
@@ -52,8 +59,14 @@ std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context&
   socket->state_ = State::kInherited;
   const size_t trailer = std::min(record.find('\0', separator), record.size());
   socket->path_ = record.substr(separator + 1, trailer - separator - 1);
-  if (trailer < record.size())
+  if (trailer < record.size()) {
     socket->awaited_connection_count_ = static_cast<uint8_t>(record.back());
+    bytes = std::as_bytes(std::span(record)).subspan(trailer + 1);
+    for (StoredProcess stored; consume_struct(bytes, stored);) {
+      socket->awaited_processes_.insert({stored.boot_hash, stored.pid_namespace,
+                                         static_cast<uint32_t>(stored.pid), stored.start_ticks});
+    }
+  }
   socket->stored_record_ = record;
   socket->disk_.size_bytes = header.size_bytes;
   socket->disk_.is_read_only = header.is_read_only != 0;
@@ -80,7 +93,7 @@ void AttachmentSocket::handle_tick() {
   }
   refresh_disk();
   if (has_waiting_connections_) accept_connections();
-  for (const auto& connection : connections_) connection->announce_size();
+  for (const auto& connection : connections_) connection->handle_tick();
 }
 
 void AttachmentSocket::shut_down() {
@@ -165,6 +178,13 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
                   fmt::format("the gateway's socket directory {} has too long a path",
                               path_.parent_path().string())});
     }
+    if (context_.gateway.options.has_group_access && is_listable_by_others(path_.parent_path())) {
+      return end({ErrorCode::kFailedPrecondition,
+                  fmt::format("other users can list the gateway's socket directory {}, so with "
+                              "socket_group_access they could use any socket: give the gateway's "
+                              "first Unix socket a directory of its own",
+                              path_.parent_path().string())});
+    }
     state_ = State::kStored;
     slot_ = context_.file.allocate_slot();
     disk_.size_bytes = volume_->get_info().size_bytes;
@@ -182,8 +202,8 @@ void AttachmentSocket::fail_check(const Error& error) {
   if (is_released_ || state_ == State::kEnded) return;
   const bool is_absent =
       error.code == ErrorCode::kNotFound || error.code == ErrorCode::kUnauthenticated;
-  if (state_ == State::kUnconfirmed ||
-      (is_absent && checks_.front().trusts_absence && connections_.empty())) {
+  if (state_ == State::kUnconfirmed || (is_absent && checks_.front().trusts_absence &&
+                                        connections_.empty() && awaited_processes_.empty())) {
     return end(error);
   }
   finish_check(tl::unexpected(error));
@@ -212,14 +232,21 @@ void AttachmentSocket::end(const Error& reason) {
 
 void AttachmentSocket::handle_check_timer() {
   awaited_connection_count_ = 0;
+  std::erase_if(awaited_processes_, [this](const ProcessId& process) {
+    return context_.gateway.runtime.get_process_state(process) != ProcessState::kRunning;
+  });
+  if (state_ == State::kEnded && awaits_front_end()) check_timer_->start(kCheckInterval);
   update_files();
   add_check({.trusts_absence = true});
 }
 
 void AttachmentSocket::update_files() {
   if (connections_.size() >= awaited_connection_count_) awaited_connection_count_ = 0;
+  for (const auto& connection : connections_) {
+    if (const auto& process = connection->get_process()) awaited_processes_.erase(*process);
+  }
   if (is_released_ || !slot_) return;
-  if (state_ == State::kEnded && awaited_connection_count_ == 0) {
+  if (state_ == State::kEnded && !awaits_front_end()) {
     if (connections_.empty()) return remove_files();
     remove_listener();
   }
@@ -257,18 +284,29 @@ std::string AttachmentSocket::encode_record() const {
   const RecordHeader header{disk_.size_bytes, disk_.is_read_only ? 1U : 0U};
   std::string record = std::string(reinterpret_cast<const char*>(&header), sizeof(header)) +
                        format_endpoint(endpoint_) + ' ' + path_.string();
-  const size_t count = std::max(connections_.size(), awaited_connection_count_);
+  const size_t count =
+      std::max({connections_.size(), awaited_connection_count_, awaited_processes_.size()});
   // An earlier release may have stored a record that leaves no room.
-  if (count > 0 && record.size() + kRecordTrailerBytes <= SlotFile::kMaxRecordBytes)
-    record += {'\0', static_cast<char>(count)};
-  return record;
+  if (count == 0 || record.size() + kRecordTrailerBytes > SlotFile::kMaxRecordBytes) return record;
+  std::set<ProcessId> processes = awaited_processes_;
+  for (const auto& connection : connections_) {
+    if (const auto& process = connection->get_process()) processes.insert(*process);
+  }
+  record += '\0';
+  for (const auto& [boot_hash, pid_namespace, pid, start_ticks] : processes) {
+    const StoredProcess stored{boot_hash, pid_namespace, pid, start_ticks};
+    if (record.size() + sizeof(stored) >= SlotFile::kMaxRecordBytes) break;
+    record.append(reinterpret_cast<const char*>(&stored), sizeof(stored));
+  }
+  return record + static_cast<char>(count);
 }
 
 Result<> AttachmentSocket::start_listening() {
-  if (std::error_code error; listener_ != nullptr && exists(path_, error)) return {};
-  const GatewayOptions& options = context_.gateway.options;
-  Result<FileDescriptor> listener = listen_at_path(path_, options.has_group_access ? 0660 : 0600,
-                                                   context_.gateway.runtime.generate_random());
+  const mode_t mode = get_socket_mode(context_.gateway.options.has_group_access);
+  // An inherited listener has the mode of the previous process's settings.
+  if (listener_ != nullptr && chmod(path_.c_str(), mode) == 0) return {};
+  Result<FileDescriptor> listener =
+      listen_at_path(path_, mode, context_.gateway.runtime.generate_random());
   if (!listener) {
     log_event(LogLevel::kError, "vhost_user_listen_failed", "volume={} error={:?}",
               disk_.volume_name, listener.error().message);
@@ -303,6 +341,7 @@ FrontEndConnection& AttachmentSocket::add_connection(FileDescriptor socket) {
       FrontEndConnection::Handlers{
           .get_disk = [this]() -> const DiskProperties& { return refresh_disk(); },
           .encode_socket_record = [this] { return encode_record(); },
+          .on_identified = [this] { update_files(); },
           .on_finished = [this, entry] { remove_connection(entry); }});
   if (state_ == State::kEnded) (*entry)->refuse_requests(end_reason_);
   return **entry;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <set>
 
 #include "attachment/endpoint.h"
 #include "frontend/vhost_user/front_end_connection.h"
@@ -14,8 +15,8 @@ namespace buddy::vhost_user {
 // so a socket that outlasts its attachment only refuses.
 //
 // A front end without a connection cannot learn that its attachment has ended, and its requests
-// would wait for ever. So the record counts the connections and lasts as long as they do, and the
-// next process listens until that many have returned, even if the attachment has ended.
+// would wait for ever. So the record lists the connections and lasts as long as they do, and the
+// next process listens until they have returned, even if the attachment has ended.
 class AttachmentSocket {
  public:
   enum class State {
@@ -72,7 +73,7 @@ class AttachmentSocket {
   struct Check {
     Client::Callback<void> callback;
     // A controller with an empty or outdated log also denies a volume. So that answer removes only
-    // a socket without connections, and not when a guest may be about to reconnect.
+    // a socket without connections, and not when a guest may yet reconnect.
     bool trusts_absence = false;
   };
 
@@ -83,6 +84,9 @@ class AttachmentSocket {
   void fail_check(const Error& error);
   void finish_check(const Result<>& result);
   const DiskProperties& refresh_disk();
+  bool awaits_front_end() const {
+    return awaited_connection_count_ > 0 || !awaited_processes_.empty();
+  }
   std::string encode_record() const;
   // Brings the record and the file up to date with the state and the connections.
   void update_files();
@@ -104,6 +108,8 @@ class AttachmentSocket {
   std::string stored_record_;
   // The previous process's connections. 0 once they have returned, or kCheckInterval has passed.
   size_t awaited_connection_count_ = 0;
+  // Their front ends, as far as they were identified. Each is awaited for as long as it runs.
+  std::set<ProcessId> awaited_processes_;
   Error end_reason_;  // In kEnded.
   DiskProperties disk_;
   std::shared_ptr<OpenVolume> volume_;  // For the size, from the first check on.

@@ -117,7 +117,11 @@ Result<> DeviceSetup::set_log(Message& message) {
   RETURN_IF_ERROR(range);
   Result<FileDescriptor> file = take_descriptor(message);
   RETURN_IF_ERROR(file);
+  // Only a front end that connects during a migration starts a queue before it passes its log. It
+  // has discarded the log of its previous connection, with the pages that it had yet to send again.
+  const bool has_lost_log = memory_.is_awaiting_log() && has_started_queue();
   RETURN_IF_ERROR(memory_.set_log(*range, std::move(*file)));
+  if (has_lost_log) memory_.log_all_pages();
   handle_logging_change();
   return {};
 }
@@ -202,7 +206,14 @@ Result<> DeviceSetup::start_queue(Virtqueue& queue) {
     RETURN_IF_ERROR(file);
     RETURN_IF_ERROR(inflight_region_.map_file(memory_, description, std::move(*file)));
   }
-  return queue.start(inflight_region_, (features_ & 1ULL << VIRTIO_RING_F_EVENT_IDX) != 0);
+  RETURN_IF_ERROR(
+      queue.start(inflight_region_, (features_ & 1ULL << VIRTIO_RING_F_EVENT_IDX) != 0));
+  if (queue.is_memory_outdated()) {
+    device_.refuse_requests({ErrorCode::kFailedPrecondition,
+                             "the source's gateway stopped during this guest's migration, so the "
+                             "guest's memory may lack data that it has read: restart the VM"});
+  }
+  return {};
 }
 
 Result<Virtqueue*> DeviceSetup::get_queue(uint32_t index) {
@@ -220,7 +231,7 @@ bool DeviceSetup::has_started_queue() const {
 }
 
 void DeviceSetup::handle_logging_change() {
-  for (auto& [index, queue] : device_.get_queues()) queue.log_used_ring();
+  for (auto& [index, queue] : device_.get_queues()) queue.handle_logging_change();
   device_.wake_started_queues();
 }
 

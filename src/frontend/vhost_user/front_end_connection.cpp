@@ -18,6 +18,7 @@ constexpr Duration kIdentificationRetryDelay = 100ms;
 // After this long without a message, the front end is taken to be between two exchanges. Within
 // one, QEMU 7.2 recovers neither from a close nor from a request on the back-end channel.
 constexpr Duration kExchangeTimeout = 100ms;
+constexpr Duration kSilenceTimeout = 5s;
 
 static_assert(1 + DeviceSetup::kMaxDescriptorCount <= kMaxRecordDescriptorCount);
 
@@ -41,6 +42,19 @@ FrontEndConnection::FrontEndConnection(GatewayContext& context, DescriptorLoop& 
 void FrontEndConnection::refuse_requests(const Error& reason) {
   refusal_ = reason;
   if (device_ != nullptr) device_->refuse_requests(reason);
+}
+
+// QEMU before 9.1 can lose its handler for connection events. It then connects, but sets up no
+// device. Only its monitor can end that state.
+void FrontEndConnection::handle_tick() {
+  if (socket_ != nullptr && device_ == nullptr &&
+      context_.runtime.get_time() >= last_message_time_ + kSilenceTimeout &&
+      !std::exchange(is_silence_reported_, true)) {
+    log_event(LogLevel::kWarning, "vhost_user_front_end_silent",
+              "volume={} remedy=\"if the guest runs, its disk hangs: pause and resume it\"",
+              handlers_.get_disk().volume_name);
+  }
+  announce_size();
 }
 
 // QEMU ignores the request while the device is stopped, so it is repeated until the size is read.
@@ -146,6 +160,7 @@ bool FrontEndConnection::try_identify_front_end() {
   const Result<PeerIdentity> identity = inspect_process(sender_pid_);
   if (identity) {
     create_device(classify_peer(*identity, {"*"}));
+    handlers_.on_identified();
   } else {
     receive_timer_->start(kIdentificationRetryDelay);
   }

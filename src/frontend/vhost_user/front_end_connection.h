@@ -14,6 +14,7 @@ class FrontEndConnection final : public TransferableConnection {
   struct Handlers {
     std::function<const DiskProperties&()> get_disk;
     std::function<std::string()> encode_socket_record;
+    std::function<void()> on_identified;
     // Runs from a timer, and may destroy the connection.
     std::function<void()> on_finished;
   };
@@ -23,8 +24,10 @@ class FrontEndConnection final : public TransferableConnection {
 
   // As in BlockDevice.
   void refuse_requests(const Error& reason);
-  // Call it periodically. Tells the front end of a size that it has not read.
-  void announce_size();
+  // Empty before the first message, and for a front end that the gateway cannot see.
+  const std::optional<ProcessId>& get_process() const { return peer_.process; }
+  // Call it periodically.
+  void handle_tick();
   // Takes no new request, and closes once those in flight have completed.
   void shut_down();
 
@@ -46,6 +49,8 @@ class FrontEndConnection final : public TransferableConnection {
   };
   using Outcome = Result<std::optional<Reply>>;
 
+  // Tells the front end of a size that it has not read.
+  void announce_size();
   void receive_messages();
   bool try_identify_front_end();
   void create_device(Peer peer);
@@ -67,6 +72,7 @@ class FrontEndConnection final : public TransferableConnection {
   Peer peer_;
   std::optional<Error> refusal_;
   bool is_stopping_ = false;
+  bool is_silence_reported_ = false;
 
   GuestMemory memory_;
   std::unique_ptr<BlockDevice> device_;  // From the first message on.

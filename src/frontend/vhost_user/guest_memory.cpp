@@ -120,6 +120,22 @@ void GuestMemory::log_write(Segment segment) {
   }
 }
 
+// The front end only clears bits, so the whole bytes need no atomic operation.
+void GuestMemory::log_all_pages() {
+  CHECK(log_ != nullptr);
+  constexpr uint64_t kAddressesPerByte = 8 * kLogPageBytes;
+  const std::span<std::byte> log = log_->get_bytes();
+  for (const auto& [region, mapping] : regions_) {
+    const uint64_t edge_bytes = std::min(region.size_bytes, kAddressesPerByte);
+    const uint64_t end_address = region.guest_address + region.size_bytes;
+    log_write({region.guest_address, edge_bytes});
+    log_write({end_address - edge_bytes, edge_bytes});
+    const uint64_t end_index = std::min(end_address / kAddressesPerByte, log.size());
+    const uint64_t first_index = std::min(region.guest_address / kAddressesPerByte + 1, end_index);
+    std::ranges::fill(log.subspan(first_index, end_index - first_index), std::byte{0xff});
+  }
+}
+
 SegmentCursor::SegmentCursor(GuestMemory& memory, const SegmentList& segments,
                              uint64_t offset_bytes)
     : memory_(memory), segments_(segments.data(), segments.size()), offset_bytes_(offset_bytes) {}

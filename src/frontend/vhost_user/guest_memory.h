@@ -36,6 +36,7 @@ class GuestMemory {
 
   const std::vector<Region>& get_regions() const { return regions_; }
   const SharedMapping* get_log() const { return log_.get(); }
+  bool is_logging() const { return is_logging_; }
   // Nothing may be written meanwhile.
   bool is_awaiting_log() const { return is_logging_ && log_ == nullptr; }
   // A shared file has been truncated, so earlier reads and writes may have reached only zeros.
@@ -50,6 +51,7 @@ class GuestMemory {
   [[nodiscard]] bool read(uint64_t address, std::span<std::byte> destination) const;
   [[nodiscard]] bool write(uint64_t address, ByteSpan bytes);
   void log_write(Segment segment);
+  void log_all_pages();
 
  private:
   // Calls visit(bytes, offset in `segment`) for each contiguous piece.

@@ -36,4 +36,9 @@ Result<FileDescriptor> listen_at_path(const std::filesystem::path& path, mode_t 
   return error;
 }
 
+bool is_listable_by_others(const std::filesystem::path& directory) {
+  struct stat status {};
+  return stat(directory.c_str(), &status) == 0 && (status.st_mode & (S_IRGRP | S_IROTH)) != 0;
+}
+
 }  // namespace buddy::vhost_user

@@ -1,5 +1,7 @@
 #include "frontend/vhost_user/used_ring.h"
 
+#include "common/identifiers.h"
+
 namespace buddy::vhost_user {
 
 void UsedRing::locate(vring_used* ring, uint32_t size, std::optional<uint64_t> log_address) {
@@ -11,6 +13,7 @@ void UsedRing::locate(vring_used* ring, uint32_t size, std::optional<uint64_t> l
 void UsedRing::start(bool has_event_index) {
   has_event_index_ = has_event_index;
   record_end_index_ = index_ = load_shared(ring_->idx);
+  log_state_ = LogState{load_shared(ring_->flags)};
   heads_by_slot_.assign(size_, 0);
   slots_by_head_.assign(size_, 0);
 }
@@ -37,6 +40,27 @@ void UsedRing::log_all() const {
   if (log_address_) memory_.log_write({*log_address_, get_used_ring_bytes(size_)});
 }
 
+// In kStarted, the used index is that of the log's start. The guest's own index is never outdated,
+// so equal ones prove that the source had no request.
+void UsedRing::check_migrated_memory(uint16_t guest_available_index) {
+  if (log_state_ == LogState::kHasCompletions ||
+      (log_state_ == LogState::kStarted && guest_available_index != index_)) {
+    set_log_state(LogState::kLost);
+  }
+}
+
+void UsedRing::set_logging(bool is_logging) {
+  const bool was_logging =
+      log_state_ == LogState::kStarted || log_state_ == LogState::kHasCompletions;
+  if (is_logging != was_logging && !is_memory_outdated())
+    set_log_state(is_logging ? LogState::kStarted : LogState::kNone);
+}
+
+void UsedRing::set_log_state(LogState state) {
+  log_state_ = state;
+  store(ring_->flags, to_integer(state));
+}
+
 void UsedRing::add_head(uint16_t head) {
   place_head(head, record_end_index_++ % size_);
 }
@@ -47,6 +71,7 @@ void UsedRing::set_available_event(uint16_t available_index) {
 
 // The head changes places with the record's first. The record is readable after each store.
 void UsedRing::publish_completion(uint16_t head, uint32_t written_bytes) {
+  if (log_state_ == LogState::kStarted) set_log_state(LogState::kHasCompletions);
   const uint32_t first_slot = index_ % size_;
   if (const uint32_t slot = slots_by_head_[head]; slot != first_slot) {
     store(ring_->ring[slot].len, head);

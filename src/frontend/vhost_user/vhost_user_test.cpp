@@ -4,8 +4,11 @@
 
 #include <set>
 
+#include "common/log.h"
 #include "frontend/testing/vhost_user_world.h"
 #include "frontend/vhost_user/inflight_region.h"
+#include "runtime/process_identity.h"
+#include "runtime/socket_address.h"
 
 namespace buddy::vhost_user {
 namespace {
@@ -74,6 +77,54 @@ class VhostUserTest : public testing::Test, protected test::VhostUserWorld {
     run_for(10ms);
     return has_peer_closed(driver->get_socket());
   }
+
+  void pass_log() {
+    ASSERT_TRUE(driver->call(kSetLogBase, encode_struct(FileRange{get_log_bytes()}),
+                             std::array{log_file.get()}));
+  }
+  uint64_t get_log_bytes() const {
+    return divide_rounding_up(driver->get_memory().size(), 8 * kLogPageBytes);
+  }
+  size_t count_logged_pages() const {
+    std::vector<uint8_t> log(get_log_bytes());
+    EXPECT_GT(pread(log_file.get(), log.data(), log.size(), 0), 0);
+    size_t count = 0;
+    for (const uint8_t bits : log) count += std::popcount(bits);
+    return count;
+  }
+
+  void set_features(uint64_t features) {
+    ASSERT_TRUE(driver->send(kSetFeatures, encode_struct(features)));
+    ASSERT_TRUE(driver->call(kGetFeatures));
+  }
+  void start_migration() {
+    pass_log();
+    set_features(GuestDriver::kFeatures | kLogAllFeature);
+  }
+  void reconnect_during_migration() {
+    ASSERT_TRUE(driver->connect(socket_path));
+    ASSERT_TRUE(driver->start_queues(GuestDriver::kFeatures | kLogAllFeature));
+    pass_log();
+  }
+  void stop_queues() {
+    for (const uint32_t queue : {0, 1})
+      ASSERT_TRUE(driver->call(kGetRingBase, encode_struct(RingState{queue})));
+  }
+  // The source's gateway ends, and the guest continues in a new front end.
+  void connect_destination() {
+    restart_gateway();
+    driver->discard_inflight_region();
+    connect();
+  }
+
+  bool try_read(uint32_t queue = 0) {
+    submit(0, VIRTIO_BLK_T_IN, 0, queue);
+    const std::vector<std::string> completions = collect_completions(queue);
+    EXPECT_THAT(completions, ElementsAre(testing::AnyOf("0", "0:1")));
+    return completions == std::vector<std::string>{"0"};
+  }
+
+  const FileDescriptor log_file = create_memory_file("log", get_log_bytes()).value();
 
   Result<> send_memory_table(const std::vector<MemoryRegion>& regions, int file) {
     std::vector<std::byte> payload(sizeof(MemoryTableHeader) + std::span(regions).size_bytes());
@@ -415,6 +466,70 @@ TEST_F(VhostUserTest, LogsEveryPageThatItChanges) {
   EXPECT_EQ(logged_pages, changed_pages);
 }
 
+TEST_F(VhostUserTest, GatewayThatReturnsDuringAMigrationLogsEveryPage) {
+  start_migration();
+  ASSERT_TRUE(try_read());
+  EXPECT_LT(count_logged_pages(), 10U);
+  restart_gateway();
+  reconnect_during_migration();
+  EXPECT_EQ(count_logged_pages(), driver->get_memory().size() / kLogPageBytes);
+  EXPECT_TRUE(try_read());
+  stop_queues();
+  connect_destination();
+  EXPECT_TRUE(try_read());
+}
+
+TEST_F(VhostUserTest, DestinationRefusesAGuestWhoseSourceHasLeftItsLogUnfinished) {
+  start_migration();
+  ASSERT_TRUE(try_read(/*queue=*/1));
+  connect_destination();
+  const uint64_t generation = get_generation();
+  EXPECT_FALSE(try_read());
+  // Neither a restart of the gateway nor a further migration repairs the memory.
+  restart_gateway();
+  connect();
+  EXPECT_FALSE(try_read());
+  start_migration();
+  stop_queues();
+  connect_destination();
+  EXPECT_FALSE(try_read());
+  EXPECT_EQ(get_generation(), generation);
+}
+
+TEST_F(VhostUserTest, DestinationRefusesAGuestWhoseUsedRingIsOutdatedToo) {
+  start_migration();
+  GuestDriver::QueueMemory& memory = driver->get_queue_memory(1);
+  const GuestDriver::QueueMemory sent = memory;
+  ASSERT_TRUE(try_read(/*queue=*/1));
+  restart_gateway();
+  memory.used_flags = sent.used_flags;
+  memory.used_index = sent.used_index;
+  connect_destination();
+  EXPECT_FALSE(try_read());
+}
+
+TEST_F(VhostUserTest, DestinationServesAGuestThatHadNoRequestDuringItsMigration) {
+  ASSERT_TRUE(try_read());
+  start_migration();
+  connect_destination();
+  EXPECT_TRUE(try_read());
+}
+
+TEST_F(VhostUserTest, GuestLeavesADeadGatewayAfterACancelledMigration) {
+  for (const bool is_cancelled_without_gateway : {false, true}) {
+    start_migration();
+    ASSERT_TRUE(try_read());
+    if (is_cancelled_without_gateway) {
+      restart_gateway();
+      connect();
+    } else {
+      set_features(GuestDriver::kFeatures);
+    }
+    connect_destination();
+    EXPECT_TRUE(try_read());
+  }
+}
+
 TEST_F(VhostUserTest, KeepsRequestsInTheQueueAtTheMemoryLimit) {
   options.max_connection_buffer_bytes = kMaxPayloadBytes;
   restart_gateway();
@@ -467,6 +582,41 @@ TEST_F(VhostUserTest, SocketOfAnEndedAttachmentAwaitsItsFrontEndForAMinute) {
   cluster.stalled_name = "disk";
   restart_gateway();
   EXPECT_EQ(get_metric("vhost_user_sockets"), 0);
+}
+
+TEST_F(VhostUserTest, SocketOfAnEndedAttachmentAwaitsAVisibleFrontEndWhileThatRuns) {
+  const ProcessId process = inspect_process(getpid()).value().process.value();
+  host.set_process_state(process, ProcessState::kRunning);
+  ASSERT_TRUE(try_read());
+  restart_gateway();
+  run_for(5min);
+  cluster.get_volume("disk")->table.clear_attachments();
+  run_for(5min);
+  restart_gateway();
+  run_for(5min);
+  connect();
+  EXPECT_FALSE(try_read());
+
+  restart_gateway();
+  run_for(5min);
+  host.set_process_state(process, ProcessState::kEnded);
+  run_for(61s);
+  EXPECT_FALSE(std::filesystem::exists(socket_path));
+}
+
+TEST_F(VhostUserTest, ReportsAFrontEndThatConnectsAndSendsNothing) {
+  size_t report_count = 0;
+  set_log_sink(LogLevel::kWarning, [&](LogLevel, std::string_view event, std::string_view) {
+    report_count += event == "vhost_user_front_end_silent" ? 1 : 0;
+  });
+  run_for(10s);
+  EXPECT_EQ(report_count, 0U);
+  const SocketAddress address = resolve_address("unix:" + socket_path).value().front();
+  const FileDescriptor silent(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  EXPECT_EQ(::connect(silent.get(), address.get(), address.size), 0);
+  run_for(1min);
+  EXPECT_EQ(report_count, 1U);
+  set_log_sink(LogLevel::kWarning, nullptr);
 }
 
 TEST_F(VhostUserTest, UnknownVolumeRemovesTheSocketOnlyWithoutAGuest) {

@@ -32,7 +32,7 @@ Result<> Virtqueue::start(const InflightRegion& region, bool has_event_index) {
   used_ring_.start(has_event_index);
   notified_index_ = used_ring_.get_index();
   recover_inflight_heads();
-  log_used_ring();
+  handle_logging_change();
   // The last interrupt of an earlier process, or of a migration's source, may have been lost.
   if (settings_.call != nullptr) settings_.call->signal_event();
   return {};
@@ -41,6 +41,7 @@ Result<> Virtqueue::start(const InflightRegion& region, bool has_event_index) {
 void Virtqueue::recover_inflight_heads() {
   std::optional<std::vector<uint16_t>> heads =
       inflight_record_.recover_heads(used_ring_.get_index());
+  if (!heads) used_ring_.check_migrated_memory(load_shared(available_ring_->idx));
   if (!heads && !is_bug_seeded("used_ring_record_is_ignored")) {
     heads = used_ring_.read_recorded_heads(load_shared(available_ring_->idx));
     for (const uint16_t head : *heads) inflight_record_.record_start(head);
@@ -77,8 +78,11 @@ Result<> Virtqueue::locate_rings() {
   return {};
 }
 
-void Virtqueue::log_used_ring() {
-  if (state_ != State::kStopped) used_ring_.log_all();
+void Virtqueue::handle_logging_change() {
+  if (state_ == State::kStopped) return;
+  used_ring_.set_logging(memory_.is_logging());
+  // An earlier process may have died between a change of the used ring and its log entry.
+  used_ring_.log_all();
 }
 
 void Virtqueue::begin_draining() {
@@ -87,6 +91,7 @@ void Virtqueue::begin_draining() {
 
 void Virtqueue::stop() {
   CHECK(!has_inflight_requests());
+  if (state_ != State::kStopped) used_ring_.set_logging(false);
   state_ = State::kStopped;
   settings_.kick.reset();
   inflight_record_ = {};

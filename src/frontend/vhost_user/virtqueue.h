@@ -45,8 +45,10 @@ class Virtqueue {
   Result<> start(const InflightRegion& region, bool has_event_index);
   // Call it after a change of the addresses or of the memory table. If it fails, destroy the queue.
   Result<> locate_rings();
-  // An earlier process may have died between a change of the used ring and its log entry.
-  void log_used_ring();
+  // Call it after logging has begun or ended, and after a change of the log.
+  void handle_logging_change();
+  // See UsedRing. Requires a started queue.
+  bool is_memory_outdated() const { return used_ring_.is_memory_outdated(); }
   void begin_draining();
   // Requires that no request is in flight.
   void stop();
