@@ -32,6 +32,7 @@ class ConnectionTable {
   // A connection that `is_deferred` accepts learns of it with its next message or announcement.
   void set_leadership(bool is_leader, uint64_t term,
                       const std::function<bool(ConnectionId)>& is_deferred);
+  void set_cluster_id(uint64_t id) { leadership_.set_cluster_id(id); }
   void set_log_index(uint64_t index) { leadership_.set_log_index(index); }
   void set_cells(CellId cell, uint32_t cell_count) {
     leadership_.set_cell(to_integer(cell));

@@ -85,6 +85,7 @@ class ControllerProcess final : public Controller {
   void handle_state_change(const StateChanges* changes) {
     connections_.set_cluster_version(get_state().cluster_version);
     monitor_.handle_state_change(changes);
+    connections_.set_cluster_id(get_state().cluster_id);
     connections_.set_log_index(get_state().log_index);
     connections_.set_cells(options_.cell, count_cells(get_state(), options_.cell_count));
     if (changes == nullptr) presence_.handle_replaced_state();

@@ -155,7 +155,7 @@ class LeaderFollower final : public ControllerConnection {
     link.error.reset();
     link.log_error = leadership.log_error();
     if (leadership.has_revocations() && handlers->on_revocations)
-      handlers->on_revocations(leadership.revocations());
+      handlers->on_revocations(leadership.cluster_id(), leadership.revocations());
     if (leadership.is_leader() && leadership.term() < term_) refuse_leader(link, leadership.term());
     if (update_session(link, leadership)) handlers->on_session_started();
   }

@@ -29,7 +29,7 @@ class ControllerConnection {
     // Optional. Frames of the other controllers, or of any without a session, except Leadership.
     std::function<void(Frame&)> on_standby_frame;
     // Optional. From any controller. It must not destroy the connection.
-    std::function<void(const proto::KeyRecords&)> on_revocations;
+    std::function<void(uint64_t cluster_id, const proto::KeyRecords&)> on_revocations;
   };
 
   virtual ~ControllerConnection() = default;

@@ -29,7 +29,7 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
           {.on_session_started = [this] { start_session(); },
            .on_frame = [this](Frame& frame) { handle_frame(frame); },
            .on_standby_frame = [this](Frame& frame) { handle_standby_frame(frame); },
-           .on_revocations = handlers_.on_revocations})) {
+           .on_revocations = std::bind_front(&ControlSession::handle_revocations, this)})) {
   record_ = load_record(store);
 }
 
@@ -176,6 +176,13 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
   record_.incarnation = incarnation_;
   record_.capacity_bytes = options_.capacity_bytes;
   save_record();
+}
+
+// A controller has the log of another cluster if an operator has restored the wrong backup.
+void ControlSession::handle_revocations(uint64_t cluster_id,
+                                        const proto::KeyRecords& records) const {
+  if (cluster_id == 0 || record_.cluster_id == 0 || cluster_id == record_.cluster_id)
+    handlers_.on_revocations(records);
 }
 
 void ControlSession::enable_cluster_version(ClusterVersion version) {

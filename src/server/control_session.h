@@ -87,6 +87,7 @@ class ControlSession {
   void send_batch();
   void handle_frame(const Frame& frame);
   void handle_standby_frame(const Frame& frame);
+  void handle_revocations(uint64_t cluster_id, const proto::KeyRecords& records) const;
   void handle_register_reply(const proto::RegisterReply& reply);
   void enable_cluster_version(ClusterVersion version);
   void remember_position(const proto::ControllerMessage& message);
