@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_command.h"
+#include "cli/cluster/key_directory.h"
 #include "cli/key_inventory.h"
 #include "command_line/output.h"
 #include "common/name_list.h"
@@ -70,7 +71,23 @@ class KeyCreateCommand : public AdminCommand {
     }
     is_json() ? print_json(describe_key({principal}))
               : fmt::print("Wrote the {} key {} to {}\n", role_name_, name_, output_path_);
+    if (const Result<> result = replace_revoked_files(*issuer, principal); !result) {
+      return make_error(result.error().code,
+                        "key '{}' was created, but the key directory may still have a revoked key "
+                        "of that name, which `buddy key rotate` replaces: {}",
+                        name_, result.error().message);
+    }
     return {};
+  }
+
+  Result<> replace_revoked_files(const Key& issuer, const Principal& principal) {
+    const std::vector<std::filesystem::path> paths =
+        list_key_files(get_client().get_key_path().parent_path());
+    if (std::ranges::none_of(paths, [this](const auto& path) { return path.stem() == name_; }))
+      return {};
+    Result<KeyInventory> inventory = collect_keys(get_client());
+    RETURN_IF_ERROR(inventory);
+    return write_key_files(get_client(), issuer, inventory->entries[{name_, principal.serial}]);
   }
 
   std::string name_;

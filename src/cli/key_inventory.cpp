@@ -54,6 +54,16 @@ void add_stored_records(KeyInventory& inventory, const fs::path& directory) {
   }
 }
 
+// The hosts get their keys from the key directory, so a revoked key must not stay there.
+KeyInventory::Entry& find_file_owner(KeyInventory& inventory, const Principal& principal) {
+  KeyInventory::Entry& entry = add_entry(inventory, principal);
+  if (!entry.is_revoked) return entry;
+  const proto::KeyRecord& record = *inventory.table.find_key(principal.name);
+  const Principal successor = decode_principal(record);
+  return record.is_revoked() || successor.role != principal.role ? entry
+                                                                 : add_entry(inventory, successor);
+}
+
 }  // namespace
 
 Result<> store_key_record(const AdminClient& client, const proto::KeyRecord& record) {
@@ -89,13 +99,22 @@ Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& re
     if (!key) {
       inventory.file_errors.push_back(key.error().message);
     } else if (is_issued_by(*key, *issuer) || inventory.table.is_revoked(key->principal)) {
-      add_entry(inventory, key->principal).paths.insert(path);
+      find_file_owner(inventory, key->principal).paths.insert(path);
     } else {
       inventory.file_errors.push_back(
           fmt::format("{} belongs to another cluster, or predates a rotation", path.string()));
     }
   }
   return inventory;
+}
+
+Result<> write_key_files(const AdminClient& client, const Key& issuer,
+                         const KeyInventory::Entry& entry) {
+  const Key key = derive_key(issuer, entry.principal);
+  for (const fs::path& path : entry.paths) {
+    if (path != client.get_key_path()) RETURN_IF_ERROR(replace_key(path, key));
+  }
+  return {};
 }
 
 }  // namespace buddy

@@ -17,7 +17,8 @@ struct KeyInventory {
     bool is_revoked = false;
     // At the leader, by the cluster key that they use.
     std::map<ClusterKeyId, uint64_t> connection_counts;
-    // The files on this machine that hold the key.
+    // The files on this machine that hold the key, or that are to hold it in place of a revoked
+    // key of the same process.
     std::set<std::filesystem::path> paths;
   };
 
@@ -34,5 +35,9 @@ Result<> store_key_record(const AdminClient& client, const proto::KeyRecord& rec
 
 // Combines the control log, the leader's connections, and the key directory of the client's key.
 Result<KeyInventory> collect_keys(AdminClient& client, const proto::ListKeys& request = {});
+
+// Gives each of the entry's files, except for the client's own, the secrets of `issuer`.
+Result<> write_key_files(const AdminClient& client, const Key& issuer,
+                         const KeyInventory::Entry& entry);
 
 }  // namespace buddy

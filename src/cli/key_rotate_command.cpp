@@ -8,10 +8,14 @@
 //
 // The administrator's own file is the first to change in step 1 and the last in step 4, so the
 // command continues an interrupted rotation if and only if that file has two cluster keys.
+//
+// A key that is revoked during a rotation may have leaked with the new secrets. If other keys
+// derive from it, a further rotation follows.
 
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <absl/strings/numbers.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_command.h"
@@ -31,8 +35,29 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 500ms;
 constexpr size_t kMaxListedNameCount = 10;
+// In the key directory. It holds get_last_leak_epoch from the start of the unfinished rotation.
+constexpr const char* kStartEpochFile = "rotation-start-epoch";
+
+// The epoch of the last revocation of a key from which others may derive.
+uint64_t get_last_leak_epoch(const KeyTable& table) {
+  uint64_t epoch = 0;
+  const proto::KeyRecords records = table.encode_revocations();
+  for (const proto::KeyRecord& record : records.keys()) {
+    const Principal principal = decode_principal(record);
+    // `key revoke --force` records no role.
+    if (principal.role == KeyRole{} || has_right(principal, Right::kActAsServer))
+      epoch = std::max(epoch, record.revocation_epoch());
+  }
+  return epoch;
+}
 
 class KeyRotateCommand : public AdminCommand {
+  using Identity = decltype(KeyInventory::entries)::key_type;
+  struct Proof {
+    Principal principal;
+    bool has_old_connection = false;
+  };
+
   void declare_options(OptionList& options) override {
     options.add_duration("--timeout", timeout_,
                          "How long to wait for hosts to get their new files");
@@ -50,45 +75,83 @@ class KeyRotateCommand : public AdminCommand {
     }
     Result<Key> issuer = load_key(path, Right::kAdminister);
     RETURN_IF_ERROR(issuer);
-    Result<KeyInventory> inventory = collect_keys(get_client());
+    for (is_continuation_ = issuer->secrets.size() > 1;; is_continuation_ = false) {
+      const Result<KeyInventory> inventory = rotate_once(*issuer);
+      RETURN_IF_ERROR(inventory);
+      const bool may_have_leaked = get_last_leak_epoch(inventory->table) > read_start_epoch();
+      // One write replaces the new key's predecessor with its successor, so that no interruption
+      // can skip the further rotation.
+      if (may_have_leaked) add_cluster_key(*issuer);
+      RETURN_IF_ERROR(replace_key(path, *issuer));
+      RETURN_IF_ERROR(renew_api_access(get_directory()));
+      if (!may_have_leaked) {
+        print_result(*inventory, issuer->secrets.back().cluster_key_id);
+        return {};
+      }
+      RETURN_IF_ERROR(write_start_epoch(inventory->table));
+      fmt::print(stderr,
+                 "A key of a server or an administrator was revoked during the rotation, and may "
+                 "have the new secrets, so a further rotation begins.\n");
+    }
+  }
+
+  // Leaves one cluster key in `issuer`, but two in its file.
+  Result<KeyInventory> rotate_once(Key& issuer) {
+    Result<KeyInventory> inventory = collect_all_keys();
     RETURN_IF_ERROR(inventory);
-    RETURN_IF_ERROR(inventory->completeness);
     for (const std::string& error : inventory->file_errors) {
       fmt::print(stderr, "warning: this file is not renewed: {}\n", error);
     }
-
-    if (issuer->secrets.size() == 1) add_cluster_key(*issuer);
-    const ClusterKeyId old_id = issuer->secrets.front().cluster_key_id;
-    const ClusterKeyId new_id = issuer->secrets.back().cluster_key_id;
+    if (issuer.secrets.size() == 1) {
+      RETURN_IF_ERROR(write_start_epoch(inventory->table));
+      add_cluster_key(issuer);
+    }
+    const ClusterKeyId old_id = issuer.secrets.front().cluster_key_id;
     if (!inventory->table.is_retired(old_id)) {
-      RETURN_IF_ERROR(replace_key(path, *issuer));
-      RETURN_IF_ERROR(write_keys(*issuer, *inventory));
-      RETURN_IF_ERROR(wait_for_hosts(new_id));
+      RETURN_IF_ERROR(replace_key(get_client().get_key_path(), issuer));
+      RETURN_IF_ERROR(write_keys(issuer, *inventory));
+      RETURN_IF_ERROR(wait_for_hosts(issuer.secrets.back().cluster_key_id));
       proto::AdminRequest request;
       request.mutable_change_keys()->set_retire_cluster_key_id(to_integer(old_id));
       RETURN_IF_ERROR(call(request));
     }
     RETURN_IF_ERROR(get_client().wait_for_cells(&proto::CellSummary::has_revocations,
                                                 "the retirement of the old cluster key"));
-    issuer->secrets.erase(issuer->secrets.begin());
-    RETURN_IF_ERROR(write_keys(*issuer, *inventory));
-    RETURN_IF_ERROR(replace_key(path, *issuer));
-    RETURN_IF_ERROR(renew_api_access(get_directory()));
-    print_result(*inventory, new_id);
-    return {};
+    // Keys may have been created, revoked or replaced during the waits.
+    inventory = collect_all_keys();
+    RETURN_IF_ERROR(inventory);
+    issuer.secrets.erase(issuer.secrets.begin());
+    RETURN_IF_ERROR(write_keys(issuer, *inventory));
+    return inventory;
+  }
+
+  Result<KeyInventory> collect_all_keys() {
+    Result<KeyInventory> inventory = collect_keys(get_client());
+    if (inventory) RETURN_IF_ERROR(inventory->completeness);
+    return inventory;
   }
 
   fs::path get_directory() { return get_client().get_key_path().parent_path(); }
+
+  Result<> write_start_epoch(const KeyTable& table) {
+    return replace_file(get_directory() / kStartEpochFile,
+                        fmt::format("{}\n", get_last_leak_epoch(table)), /*is_durable=*/true);
+  }
+
+  // Without the file, every revocation may be later than the start.
+  uint64_t read_start_epoch() {
+    uint64_t epoch = 0;
+    return absl::SimpleAtoi(read_file(get_directory() / kStartEpochFile).value_or(""), &epoch)
+               ? epoch
+               : 0;
+  }
 
   // Writes every key that is not revoked, except for the administrator's own file.
   Result<> write_keys(const Key& issuer, KeyInventory& inventory) {
     for (auto& [identity, entry] : inventory.entries) {
       if (entry.is_revoked) continue;
       if (entry.paths.empty()) entry.paths.insert(choose_renewed_path(entry.principal));
-      const Key key = derive_key(issuer, entry.principal);
-      for (const fs::path& path : entry.paths) {
-        if (path != get_client().get_key_path()) RETURN_IF_ERROR(replace_key(path, key));
-      }
+      RETURN_IF_ERROR(write_key_files(get_client(), issuer, entry));
     }
     return {};
   }
@@ -105,6 +168,7 @@ class KeyRotateCommand : public AdminCommand {
   }
 
   Result<> wait_for_hosts(ClusterKeyId new_id) {
+    proofs_.clear();
     const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout_;
     for (;; get_client().pause(kPollInterval)) {
       const Result<std::vector<std::string>> names = list_unproven_hosts(new_id);
@@ -137,9 +201,22 @@ class KeyRotateCommand : public AdminCommand {
     const Result<proto::AdminReply> servers = call(request);
     RETURN_IF_ERROR(servers);
 
-    std::set<std::string> names;
+    std::map<Identity, Proof> current_proofs;
     for (const proto::KeyUse& use : keys->key_report().uses()) {
-      if (use.cluster_key_id() != to_integer(new_id)) names.insert(use.key().name());
+      Proof& proof = current_proofs[{use.key().name(), use.key().serial()}];
+      proof.principal = decode_principal(use.key());
+      proof.has_old_connection |= use.cluster_key_id() != to_integer(new_id);
+    }
+    // A closed connection proves nothing: the requested handshake closes that of a paused host.
+    current_proofs.merge(proofs_);
+    proofs_ = std::move(current_proofs);
+
+    KeyTable table;
+    table.merge(keys->key_report().records());
+    std::set<std::string> names;
+    for (const auto& [identity, proof] : proofs_) {
+      if (proof.has_old_connection && !table.is_revoked(proof.principal))
+        names.insert(proof.principal.name);
     }
     // Such a server is serving, but cannot prove anything to the leader.
     for (const proto::ServerSummary& server : servers->server_list().servers()) {
@@ -151,8 +228,10 @@ class KeyRotateCommand : public AdminCommand {
   void print_result(const KeyInventory& inventory, ClusterKeyId new_id) {
     std::vector<std::string> absent_names;
     for (const auto& [identity, entry] : inventory.entries) {
-      if (!entry.is_revoked && entry.connection_counts.empty())
-        absent_names.push_back(entry.principal.name);
+      const auto proof = proofs_.find(identity);
+      const bool is_proved = proof != proofs_.end() ? !proof->second.has_old_connection
+                                                    : entry.connection_counts.contains(new_id);
+      if (!entry.is_revoked && !is_proved) absent_names.push_back(entry.principal.name);
     }
     if (is_json()) {
       return print_json({{"cluster_key_id", fmt::format("{:016x}", new_id)},
@@ -160,6 +239,11 @@ class KeyRotateCommand : public AdminCommand {
                          {"unconnected_keys", absent_names}});
     }
     fmt::print("The cluster key is now {:016x}, and its predecessor is retired.\n", new_id);
+    if (is_continuation_) {
+      fmt::print(
+          "This has finished an earlier rotation. If your own key file has leaked since "
+          "that began, rotate again.\n");
+    }
     if (absent_names.empty()) return;
     fmt::print("These keys were not connected. Replace any copies of their files: {}\n",
                format_names(absent_names, kMaxListedNameCount));
@@ -167,6 +251,8 @@ class KeyRotateCommand : public AdminCommand {
 
   Duration timeout_ = 20s;
   bool is_forced_ = false;
+  bool is_continuation_ = false;
+  std::map<Identity, Proof> proofs_;  // When each key was last connected to a leader.
 };
 
 const CommandRegistration<KeyRotateCommand> kRotate(

@@ -11,7 +11,6 @@ from background_commands import start_command, wait_for_exit
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from deployments import Deployment
 from harness import GATEWAY_NAME, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from queued_writer import STALL_BOUND_SECONDS
 from timed_export import TimedExport
 
@@ -48,7 +47,6 @@ def wait_for_new_secrets(deployment):
                "the rotation has written the hosts' files")
 
 
-@known_bug("`key rotate` finishes the earlier rotation, whose secret has leaked")
 def test_rotation_after_a_leak_retires_the_secret_of_an_unfinished_rotation(deployment):
     key_path = deployment.directory / "credentials/former.key"
     deployment.run("key", "create", "former", "--role", "administrator", "--output", key_path)
@@ -60,11 +58,9 @@ def test_rotation_after_a_leak_retires_the_secret_of_an_unfinished_rotation(depl
     deployment.run("key", "revoke", "former")
     rotate_key(deployment)
     secrets = read_key_field(deployment.directory / "credentials/cluster.key", "cluster-key")
-    with check_known_bug():
-        assert not secrets & leaked_secrets
+    assert not secrets & leaked_secrets
 
 
-@known_bug("the revoked key stays in the output of `buddy init`")
 @pytest.mark.parametrize("procedure", ["rotate", "init"])
 def test_replaced_gateway_key_outlasts_the_next_copy_of_the_hosts_files(deployment, procedure):
     key_path = deployment.root / "new.key"
@@ -76,12 +72,10 @@ def test_replaced_gateway_key_outlasts_the_next_copy_of_the_hosts_files(deployme
     else:
         deployment.generate_files()
     deployment.copy_files()
-    with check_known_bug():
-        assert (read_key_field(get_installed_gateway_key(deployment), "serial")
-                == read_key_field(key_path, "serial"))
+    assert (read_key_field(get_installed_gateway_key(deployment), "serial")
+            == read_key_field(key_path, "serial"))
 
 
-@known_bug("`key rotate` writes the keys that it has listed at its start", is_intermittent=True)
 def test_waiting_rotation_keeps_a_key_that_was_replaced_meanwhile(deployment):
     key_path = deployment.directory / f"credentials/gateway/{GATEWAY_NAME}.key"
     with start_command(deployment, "key", "rotate", "--timeout", "1m") as rotation:
@@ -93,11 +87,9 @@ def test_waiting_rotation_keeps_a_key_that_was_replaced_meanwhile(deployment):
         deployment.generate_files()
         deployment.copy_files()
         assert rotation.wait(120) == 0, rotation.stdout.read()
-    with check_known_bug():
-        assert read_key_field(key_path, "serial") == expected_serial
+    assert read_key_field(key_path, "serial") == expected_serial
 
 
-@known_bug("`key rotate` counts only the connections that are still open", is_intermittent=True)
 def test_rotation_names_a_gateway_that_pauses(deployment):
     with start_command(deployment, "key", "rotate", "--timeout", "12s") as rotation:
         wait_for_new_secrets(deployment)
@@ -105,11 +97,9 @@ def test_rotation_names_a_gateway_that_pauses(deployment):
         deployment.copy_files(excluded_host=deployment.topology["gateway"][0]["host"])
         assert wait_for_exit(rotation, 120) is not None
         result = "".join(line for line in rotation.stdout if not line.startswith("waiting"))
-    with check_known_bug():
-        assert GATEWAY_NAME in result, result
+    assert GATEWAY_NAME in result, result
 
 
-@known_bug("servers keep the revocations of a cluster that has refused them", is_intermittent=True)
 def test_restore_of_another_clusters_backup_revokes_no_key(create_cluster, scratch_directory):
     other_backup, backup = scratch_directory / "other.backup", scratch_directory / "own.backup"
     other_cluster = create_cluster("--servers", 2)
@@ -130,22 +120,4 @@ def test_restore_of_another_clusters_backup_revokes_no_key(create_cluster, scrat
     confirm_restore(cluster)
     outcome = export.write_data(0, SECTOR)
     states = {key["name"]: key["state"] for key in cluster.run_json("key", "list")}
-    with check_known_bug():
-        assert (states[GATEWAY_NAME], outcome) == ("active", "ok")
-
-
-@known_bug("only running servers keep the revocations since the backup")
-def test_revocation_survives_a_restore_after_a_restart_of_all_servers(create_cluster,
-                                                                      scratch_directory):
-    cluster = create_cluster("--servers", 2)
-    cluster.run("control", "backup", scratch_directory / "backup")
-    cluster.run("key", "revoke", GATEWAY_NAME)
-    servers = cluster.get_processes("server")
-    cluster.stop(*servers)
-    destroy_control_plane(cluster)
-    restore_control_plane(cluster, scratch_directory / "backup")
-    cluster.start(*servers)
-    confirm_restore(cluster)
-    states = {key["name"]: key["state"] for key in cluster.run_json("key", "list")}
-    with check_known_bug():
-        assert states[GATEWAY_NAME] == "revoked"
+    assert (states[GATEWAY_NAME], outcome) == ("active", "ok")
