@@ -7,7 +7,7 @@ import random
 import socket
 import struct
 
-PROTOCOL_VERSION = 7
+MIN_VERSION, MAX_VERSION = 7, 0xFFFF  # The listener chooses its latest.
 CONTROLLER_SERVICE, SERVER_SERVICE = 1, 2
 ROLE_NUMBERS = {"server": 2, "gateway": 3, "orchestrator": 4, "read-only": 5}
 HELLO_TYPE, RESPONSE_TYPE, LEADERSHIP_TYPE, ROUTE_REQUEST_TYPE = 1, 3, 80, 83
@@ -95,7 +95,7 @@ class Channel:
                                                    timeout_seconds)
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         key_id = int(key["cluster-key-id"], 16)
-        hello = struct.pack("<HHB3x2Q16sQBB6x128s", PROTOCOL_VERSION, PROTOCOL_VERSION, service,
+        hello = struct.pack("<HHB3x2Q16sQBB6x128s", MAX_VERSION, MIN_VERSION, service,
                             key_id, key_id, os.urandom(16), int(key["serial"], 16),
                             ROLE_NUMBERS[key["role"]], key["self-attach"] == "yes",
                             key["name"].encode())

@@ -1,10 +1,11 @@
 """An NBD connection whose requests have a timeout."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 
-from harness import KIB
+from harness import KIB, SECTOR
 
 TIMEOUT_SECONDS = 60
 
@@ -47,3 +48,22 @@ class TimedExport:
         buffer = nbd.Buffer(length)
         outcome = self.wait_for_reply(self.handle.aio_pread(buffer, offset))
         return bytes(buffer.to_bytearray()) if outcome == "ok" else outcome
+
+
+def list_stalled_writers(exports, duration_seconds=0):
+    """Writes concurrently to the TimedExports in the dictionary, at least once each.
+
+    Returns the keys of those with a write that has failed or timed out.
+    """
+    deadline = time.monotonic() + duration_seconds
+
+    def has_stalled(export):
+        while export.write_data(0, SECTOR) == "ok":
+            if time.monotonic() >= deadline:
+                return False
+            time.sleep(0.05)
+        return True
+
+    with ThreadPoolExecutor(len(exports)) as executor:
+        outcomes = list(executor.map(has_stalled, exports.values()))
+    return [name for name, outcome in zip(exports, outcomes) if outcome]

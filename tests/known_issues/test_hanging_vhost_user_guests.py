@@ -1,0 +1,93 @@
+"""After its gateway's restart, a vhost-user guest gets answers or errors, and can be saved."""
+
+import time
+
+import pytest
+
+from background_commands import wait_for_exit
+from guest_disks import VhostUserDisk
+from harness import MIB, SECTOR, wait_until
+from known_bugs import check_known_bug, expensive, known_bug
+from queued_writer import STALL_BOUND_SECONDS
+from scripted_guest import ScriptedGuest
+from vhost_user import STATUS_OK, attach_socket
+
+BUFFER_ADDRESS = 2 * MIB
+
+
+@known_bug("only a subscription reports a deletion", is_intermittent=True)
+def test_guest_of_a_volume_that_was_deleted_while_its_gateway_was_down_gets_an_error(cluster,
+                                                                                     gateway):
+    with VhostUserDisk(gateway) as guest:
+        assert guest.write(0, SECTOR)
+        gateway.kill()
+        cluster.run("volume", "delete", "disk", "--force")
+        gateway.start()
+        request = guest.start_write(0, SECTOR)
+        has_finished = guest.wait_for(request, STALL_BOUND_SECONDS)
+        with check_known_bug():
+            assert has_finished
+        assert guest.finish(request) is None
+
+
+@expensive
+@known_bug("the gateway removes the socket of an ended attachment after a minute")
+def test_fenced_guest_that_reconnects_late_gets_an_error(cluster, gateway):
+    with VhostUserDisk(gateway) as guest:
+        assert guest.write(0, SECTOR)
+        gateway.kill()
+        cluster.run("volume", "detach", "disk", "vm")
+        gateway.start()
+        time.sleep(75)
+        has_finished = guest.wait_for(guest.start_write(0, SECTOR), STALL_BOUND_SECONDS)
+    with check_known_bug():
+        assert has_finished
+
+
+def start_guest(exit_stack, directory, socket_path):
+    guest = ScriptedGuest(exit_stack, directory / "guest", socket_path)
+    guest.start_driver()
+    guest.read_disk(0, BUFFER_ADDRESS, 512)
+    return guest
+
+
+@known_bug("QEMU before 9.1 sets up no device after a disconnect during a pause",
+           is_intermittent=True)
+@pytest.mark.shared_cluster
+def test_disk_survives_a_restart_during_a_pause_and_a_second_one(cluster, gateway,
+                                                                 scratch_directory, exit_stack):
+    guest = start_guest(exit_stack, scratch_directory, attach_socket(cluster, gateway.name))
+    guest.monitor.execute("stop")
+    gateway.restart()
+    time.sleep(3)  # QEMU tries to reconnect once per second.
+    guest.monitor.execute("cont")
+    guest.read_disk(0, BUFFER_ADDRESS, 512)
+    gateway.restart()
+    guest.submit_read(0, BUFFER_ADDRESS, 512)
+    status = guest.wait_for_status(STALL_BOUND_SECONDS + 1)
+    with check_known_bug():
+        assert status == STATUS_OK
+
+
+@known_bug("QEMU starts the queues of a paused guest at a reconnect", is_intermittent=True)
+@pytest.mark.shared_cluster
+def test_guest_whose_gateway_returns_during_a_pause_can_be_restored(cluster, gateway,
+                                                                    scratch_directory, exit_stack):
+    socket_path, state_path = attach_socket(cluster, gateway.name), scratch_directory / "state"
+    guest = start_guest(exit_stack, scratch_directory, socket_path)
+    gateway.stop()
+    guest.submit_read(0, BUFFER_ADDRESS, 512)
+    guest.monitor.execute("stop")
+    gateway.start()
+    guest.wait_for_status(5)
+    guest.monitor.execute("migrate", uri=f"exec:cat > {state_path}")
+    wait_until(lambda: guest.monitor.execute("query-migrate")["status"] == "completed",
+               "QEMU has saved the guest")
+    guest.process.terminate()
+    guest.process.wait()
+
+    restored = ScriptedGuest(exit_stack, scratch_directory / "restored", socket_path, "-incoming",
+                             "defer")
+    restored.monitor.execute("migrate-incoming", uri=f"exec:cat {state_path}")
+    with check_known_bug():
+        assert wait_for_exit(restored.process, 5) is None
