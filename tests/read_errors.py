@@ -7,6 +7,7 @@ import os
 import stat
 import struct
 import threading
+import time
 
 import pytest
 
@@ -26,6 +27,7 @@ class UnreliableFile:
 
     With `has_short_reads`, a read returns its bytes before `unreadable_offset` instead, if any.
     The next `remaining_success_count` of those reads still succeed.
+    An error takes `error_latency_seconds`, during which the file serves nothing else.
     """
 
     def __init__(self, path):
@@ -36,6 +38,7 @@ class UnreliableFile:
         self.unreadable_offset = -1
         self.has_short_reads = False
         self.remaining_success_count = 0
+        self.error_latency_seconds = 0
         self.error_count = 0
         self.file = os.open(path, os.O_RDWR)
         self.device = os.open("/dev/fuse", os.O_RDWR)
@@ -89,6 +92,7 @@ class UnreliableFile:
                 self.error_count += 1
                 if self.has_short_reads and offset < self.unreadable_offset:
                     return data[:self.unreadable_offset - offset]
+                time.sleep(self.error_latency_seconds)
                 raise OSError(errno.EIO, "injected read error")
             return data
         if opcode == WRITE:

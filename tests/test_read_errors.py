@@ -107,6 +107,34 @@ def test_repair_source_with_a_temporary_read_error_is_kept(create_cluster):
 
 
 @in_private_namespaces
+def test_slow_bad_sector_is_repaired_although_its_read_has_failed_over(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.run("settings", "set", "scrub_bytes_per_second=0")
+    data = os.urandom(MIB)
+    block = data[DAMAGED_OFFSET:DAMAGED_OFFSET + BLOCK_BYTES]
+    servers = "server-1", "server-2"
+    cluster.kill(*servers)
+    with contextlib.ExitStack() as stack:
+        stores = {server: stack.enter_context(UnreliableFile(get_store(cluster, server)))
+                  for server in servers}
+        cluster.start(*servers)
+        cluster.create_volume("disk")
+        cluster.write_volume("disk", data)
+        store = stores[cluster.get_volume("disk")["primary"]]
+
+        def count_instances():
+            return os.pread(store.file, 64 * MIB, 0).count(block)
+
+        assert count_instances() == 1
+        store.error_latency_seconds = 2
+        store.unreadable_offset = os.pread(store.file, 64 * MIB, 0).index(block)
+        assert try_read_block(cluster, "disk", DAMAGED_OFFSET) == block
+        assert store.error_count > 0
+        wait_until(lambda: count_instances() > 1, "the block is stored anew")
+
+
+@in_private_namespaces
 def test_short_read_before_a_bad_sector_does_not_end_the_log(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
     cluster = create_cluster("--servers", 2, "--capacity", "1G")

@@ -70,8 +70,8 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       retire_disk(error.message);
   };
   const auto on_damage_found = [this](VolumeId volume, const std::vector<DamagedBlock>& blocks) {
-    // A store must not change before a controller has accepted it. The scrub finds the rest.
-    if (control_.is_accepted()) damage_.record_damage(volume, blocks);
+    if (control_.is_accepted()) return damage_.record_damage(volume, blocks);
+    damage_.add_damage(volume, blocks);
   };
   store_.set_handlers({on_progress, on_failed, on_damage_found});
 }

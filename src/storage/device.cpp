@@ -14,6 +14,12 @@ constexpr int kUnreadableBlockByte = 0xdb;
 constexpr uint64_t kRecordsPerYield = 2048;
 constexpr int kBlockReadAttempts = 3;
 constexpr int kReliabilityReads = 32;
+// A drive retries a bad sector itself for 1 to 7 s, and may serve nothing else meanwhile.
+constexpr Duration kMinSlowErrorLatency = 100ms;
+// The retries of such a block wait for this multiple of its error's latency. The delay then doubles
+// up to kMaxBadBlockRetryDelay.
+constexpr int kBadBlockRetryDelayFactor = 10;
+constexpr Duration kMaxBadBlockRetryDelay = 10min;
 constexpr Duration kSpaceRetryInterval = 1s;
 constexpr Duration kReadRetryInterval = 100ms;
 // Transferring this many blocks costs a device about as much as another read.
@@ -34,6 +40,10 @@ size_t find_run_end(std::span<const Location> locations, size_t first, size_t ma
 // For the service time, a long operation counts as several.
 uint64_t compute_queue_depth(uint64_t size_bytes) {
   return 1 + size_bytes / (32 * kKiB);
+}
+
+void mark_unreadable(const Buffer& block) {
+  std::memset(block.data(), kUnreadableBlockByte, kBlockBytes);
 }
 
 bool is_aligned(const Buffer& buffer) {
@@ -67,7 +77,9 @@ Device::Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(
 
 File::Callback Device::track_operation(Completion& completion, uint64_t size_bytes,
                                        OperationTimes* times) {
-  completion.start_time = start_times_.insert(start_times_.end(), runtime_.get_time());
+  std::list<MonotonicTime>& start_times =
+      completion.is_bad_block_retry ? retry_start_times_ : start_times_;
+  completion.start_time = start_times.insert(start_times.end(), runtime_.get_time());
   completion.times = times;
   completion.size_bytes = size_bytes;
   completion.queue_depth = queue_depth_ += compute_queue_depth(size_bytes);
@@ -80,7 +92,9 @@ File::Callback Device::track_operation(Completion& completion, uint64_t size_byt
       completion.times->latency += latency;
       completion.times->service_time += latency / static_cast<int64_t>(completion.queue_depth);
     }
-    start_times_.erase(completion.start_time);
+    if (!result) completion.latency = runtime_.get_time() - *completion.start_time;
+    (completion.is_bad_block_retry ? retry_start_times_ : start_times_)
+        .erase(completion.start_time);
     completion.lacks_space = !result && result.error().code == ErrorCode::kNoSpace;
     if (!result) completion.result = result;
     if (!result && !completion.may_fail && !(completion.lacks_space && completion.may_lack_space)) {
@@ -108,21 +122,84 @@ void Device::start_read(Completion& completion, Buffer destination) {
   ++counters_.read_count;
   counters_.read_bytes += destination.size();
   completion.may_fail = true;
-  File::Callback callback = track_operation(completion, destination.size(), &counters_.times.reads);
+  File::Callback callback =
+      track_operation(completion, destination.size(),
+                      completion.is_bad_block_retry ? nullptr : &counters_.times.reads);
   file_->read(completion.location * kBlockBytes, std::move(destination), std::move(callback));
 }
 
 Task<std::vector<Location>> Device::read(Location location, Buffer destination,
                                          IoPriority priority) {
+  if (const auto bad_block = bad_blocks_.lower_bound(location);
+      bad_block != bad_blocks_.end() &&
+      bad_block->first < location + destination.size() / kBlockBytes) {
+    co_return co_await read_around_bad_blocks(location, destination, priority);
+  }
   const bool is_background = priority == IoPriority::kBackground;
   if (is_background) co_await begin_background_operation(destination.size());
   Completion completion{.location = location};
   start_read(completion, destination);
   co_await completion;
   std::vector<Location> unreadable;
-  if (!completion.result) unreadable = co_await read_blocks_singly(location, destination);
+  if (!completion.result)
+    unreadable = co_await read_blocks_singly(location, destination, completion.latency);
   if (is_background) end_background_operation(destination.size());
   co_return unreadable;
+}
+
+Task<std::vector<Location>> Device::read_around_bad_blocks(Location location, Buffer destination,
+                                                           IoPriority priority) {
+  const Location end_location = location + destination.size() / kBlockBytes;
+  std::vector<Task<std::vector<Location>>> reads;
+  for (Location first = location, end = 0; first < end_location; first = end) {
+    const auto bad_block = bad_blocks_.lower_bound(first);
+    end = bad_block == bad_blocks_.end() ? end_location : std::min(bad_block->first, end_location);
+    const bool is_bad = end == first;
+    if (is_bad) ++end;
+    const Buffer part =
+        destination.slice((first - location) * kBlockBytes, (end - first) * kBlockBytes);
+    reads.push_back(is_bad ? retry_bad_block(first, part) : read(first, part, priority));
+  }
+  std::vector<Location> all_unreadable;
+  for (auto& part_read : reads) {
+    const std::vector<Location> unreadable = co_await part_read;
+    all_unreadable.insert(all_unreadable.end(), unreadable.begin(), unreadable.end());
+  }
+  co_return all_unreadable;
+}
+
+Task<std::vector<Location>> Device::retry_bad_block(Location location, Buffer destination) {
+  if (BadBlock& bad_block = bad_blocks_.at(location); runtime_.get_time() >= bad_block.retry_time) {
+    // Other reads do not join this retry.
+    bad_block.retry_time = MonotonicTime::max();
+    Completion completion{.location = location, .is_bad_block_retry = true};
+    start_read(completion, destination);
+    co_await completion;
+    if (completion.result) {
+      bad_blocks_.erase(location);
+      co_return std::vector<Location>();
+    }
+    record_unreadable_block(location, completion.result.error(), completion.latency);
+  }
+  mark_unreadable(destination);
+  co_return std::vector<Location>(1, location);
+}
+
+void Device::record_unreadable_block(Location location, const Error& error,
+                                     Duration error_latency) {
+  log_event(LogLevel::kWarning, "store_block_unreadable", "offset_bytes={} error=\"{}\"",
+            location * kBlockBytes, error.message);
+  ++counters_.unreadable_block_count;
+  if (error_latency < kMinSlowErrorLatency) return forget_bad_blocks(location, 1);
+  BadBlock& bad_block = bad_blocks_[location];
+  bad_block.retry_delay = std::max(kBadBlockRetryDelayFactor * error_latency,
+                                   std::min(2 * bad_block.retry_delay, kMaxBadBlockRetryDelay));
+  bad_block.retry_time = runtime_.get_time() + bad_block.retry_delay;
+}
+
+void Device::forget_bad_blocks(Location location, uint64_t block_count) {
+  bad_blocks_.erase(bad_blocks_.lower_bound(location),
+                    bad_blocks_.lower_bound(location + block_count));
 }
 
 Task<std::optional<size_t>> Device::read_valid_copy(std::span<const Location> copies,
@@ -152,60 +229,68 @@ Task<std::optional<size_t>> Device::read_valid_copy(std::span<const Location> co
     if (!start_time) start_time = start_times_.insert(start_times_.end(), runtime_.get_time());
     if (!read_retry_timer_->is_started()) read_retry_timer_->start(kReadRetryInterval);
     co_await read_retry_due_.wait();
+    // The store is hung until one of them is readable, so a delay would protect nothing.
+    for (const Location copy : copies) forget_bad_blocks(copy, 1);
   }
   if (start_time) start_times_.erase(*start_time);
   co_return valid_index;
 }
 
-Task<Result<>> Device::try_read(Location location, Buffer destination) {
+Task<Device::ReadOutcome> Device::try_read(Location location, Buffer destination) {
   Completion completion{.location = location};
   start_read(completion, std::move(destination));
   co_await completion;
-  co_return completion.result;
+  co_return ReadOutcome{completion.result, completion.latency};
 }
 
 // A block counts as unreadable only if it keeps failing while the device is otherwise reliable, so
 // that a fault of the whole device is not recorded as lost data.
-Task<std::vector<Location>> Device::read_blocks_singly(Location location, Buffer destination) {
-  std::vector<Location> unreadable(destination.size() / kBlockBytes);
-  std::iota(unreadable.begin(), unreadable.end(), location);
-  Error error;
+Task<std::vector<Location>> Device::read_blocks_singly(Location location, Buffer destination,
+                                                       Duration error_latency) {
+  std::vector<Location> suspects(destination.size() / kBlockBytes);
+  std::iota(suspects.begin(), suspects.end(), location);
+  std::vector<Location> unreadable;
+  const int attempt_count = error_latency < kMinSlowErrorLatency ? kBlockReadAttempts : 1;
   // The blocks share each attempt and the check, so a run of bad sectors takes no longer than one.
-  for (int attempt = 1; attempt <= kBlockReadAttempts && !unreadable.empty(); ++attempt) {
-    if (attempt == kBlockReadAttempts) co_await check_device_reliable();
-    const std::vector<Location> blocks = std::exchange(unreadable, {});
-    std::vector<Task<Result<>>> reads;
-    reads.reserve(blocks.size());
-    for (const Location block : blocks) {
-      reads.push_back(try_read(block, get_block(destination, block - location)));
+  for (int attempt = 1; attempt <= attempt_count && !suspects.empty(); ++attempt) {
+    if (attempt == attempt_count) co_await check_device_reliable();
+    std::vector<std::pair<Location, Task<ReadOutcome>>> reads;
+    reads.reserve(suspects.size());
+    for (const Location block : std::exchange(suspects, {})) {
+      // Another read may have found it meanwhile.
+      if (bad_blocks_.contains(block)) {
+        unreadable.push_back(block);
+      } else {
+        reads.emplace_back(block, try_read(block, get_block(destination, block - location)));
+      }
     }
-    for (size_t index = 0; index < blocks.size(); ++index) {
-      Task<Result<>>& read = reads[index];
-      const Result<> result = co_await read;
-      if (result) continue;
-      unreadable.push_back(blocks[index]);
-      error = result.error();
+    for (auto& block_read : reads) {
+      Task<ReadOutcome>& task = block_read.second;
+      const ReadOutcome outcome = co_await task;
+      if (outcome.result) continue;
+      (attempt < attempt_count ? suspects : unreadable).push_back(block_read.first);
+      if (attempt == attempt_count && !bad_blocks_.contains(block_read.first))
+        record_unreadable_block(block_read.first, outcome.result.error(), outcome.latency);
     }
   }
-  for (const Location block : unreadable) {
-    log_event(LogLevel::kWarning, "store_block_unreadable", "offset_bytes={} error=\"{}\"",
-              block * kBlockBytes, error.message);
-    ++counters_.unreadable_block_count;
-    std::memset(get_block(destination, block - location).data(), kUnreadableBlockByte, kBlockBytes);
-  }
+  for (const Location block : unreadable) mark_unreadable(get_block(destination, block - location));
   co_return unreadable;
 }
 
 Task<> Device::check_device_reliable() {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  Location location = kSuperblockLocations[0];
-  Result<> result = co_await try_read(location, block);
   // The first superblock may lie in a bad sector itself.
-  if (!result) location = kSuperblockLocations[1];
+  Location location = kSuperblockLocations[1];
+  if (!bad_blocks_.contains(kSuperblockLocations[0])) {
+    const ReadOutcome outcome = co_await try_read(kSuperblockLocations[0], block);
+    if (outcome.result) location = kSuperblockLocations[0];
+  }
   for (int count = 0; count < kReliabilityReads; ++count) {
-    result = co_await try_read(location, block);
-    if (!result)
-      co_await fail(ErrorCode::kIoError, "the device is unreliable: " + result.error().message);
+    const ReadOutcome outcome = co_await try_read(location, block);
+    if (!outcome.result) {
+      co_await fail(ErrorCode::kIoError,
+                    "the device is unreliable: " + outcome.result.error().message);
+    }
   }
 }
 
@@ -218,6 +303,7 @@ Task<bool> Device::write_if_space(Location location, ByteSpan content) {
   file_->write(location * kBlockBytes, {block}, /*is_durable=*/true,
                track_operation(completion, kBlockBytes, &counters_.times.durable_writes));
   co_await completion;
+  if (!completion.lacks_space) forget_bad_blocks(location, 1);
   co_return !completion.lacks_space;
 }
 
@@ -257,6 +343,8 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
     ++waiting_write_count_;
     co_await wait_for_space();
   }
+  // A drive remaps a bad sector when it is written.
+  forget_bad_blocks(location, size_bytes / kBlockBytes);
 }
 
 Task<> Device::sync() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <set>
 
 #include "runtime/runtime.h"
@@ -34,7 +35,8 @@ class Device {
 
   // Returns the locations that are unreadable. Their part of `destination` gets a non-zero pattern,
   // so a caller that verifies checksums may ignore the result. If reads of the superblock fail
-  // too, the device fails instead.
+  // too, the device fails instead. A block whose error took long is reported without a read until
+  // its retry is due, or it is written.
   Task<std::vector<Location>> read(Location location, Buffer destination,
                                    IoPriority priority = IoPriority::kForeground);
   // Reads the copies of one block in turn, and returns the index of the first valid one. Returns
@@ -85,12 +87,25 @@ class Device {
     bool may_lack_space = false;
     bool may_fail = false;
     bool lacks_space = false;
+    // Its latency says nothing about the device, so get_oldest_io_age() ignores it.
+    bool is_bad_block_retry = false;
     Result<> result;
     std::list<MonotonicTime>::iterator start_time;
+    Duration latency{};  // Only if it has failed.
     OperationTimes* times = nullptr;
     uint64_t size_bytes = 0;
     uint64_t queue_depth = 0;  // At its start, including itself.
     std::coroutine_handle<> task;
+  };
+
+  struct ReadOutcome {
+    Result<> result;
+    Duration latency{};  // Only of an error.
+  };
+
+  struct BadBlock {
+    MonotonicTime retry_time{};
+    Duration retry_delay{};
   };
 
   // Adds the operation to `times`, unless that is null.
@@ -99,8 +114,14 @@ class Device {
   Task<> begin_background_operation(uint64_t size_bytes);
   void end_background_operation(uint64_t size_bytes);
   void start_read(Completion& completion, Buffer destination);
-  Task<Result<>> try_read(Location location, Buffer destination);
-  Task<std::vector<Location>> read_blocks_singly(Location location, Buffer destination);
+  Task<ReadOutcome> try_read(Location location, Buffer destination);
+  Task<std::vector<Location>> read_blocks_singly(Location location, Buffer destination,
+                                                 Duration error_latency);
+  Task<std::vector<Location>> read_around_bad_blocks(Location location, Buffer destination,
+                                                     IoPriority priority);
+  Task<std::vector<Location>> retry_bad_block(Location location, Buffer destination);
+  void record_unreadable_block(Location location, const Error& error, Duration error_latency);
+  void forget_bad_blocks(Location location, uint64_t block_count);
   Task<> check_device_reliable();
 
   Runtime& runtime_;
@@ -111,6 +132,9 @@ class Device {
   bool are_read_retries_enabled_ = false;
   size_t waiting_write_count_ = 0;
   std::list<MonotonicTime> start_times_;
+  std::list<MonotonicTime> retry_start_times_;  // See Completion::is_bad_block_retry.
+  // The unreadable blocks whose errors are too slow to repeat for every read.
+  std::map<Location, BadBlock> bad_blocks_;
   Counters counters_;
   uint64_t queue_depth_ = 0;
   uint64_t test_depth_ = 0;

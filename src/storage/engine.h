@@ -56,6 +56,8 @@ struct Engine {
   // Deleting a copy takes constant time: its runs come here, and later checkpoints reclaim them.
   std::vector<std::shared_ptr<SortedRun>> dropped_runs;
   std::vector<BlockPointer> table_pages;
+  // The unreadable data that the log's replay has met, until the store is open and reports it.
+  std::map<VolumeId, std::vector<DamagedBlock>> replayed_damage;
   boost::container::flat_set<VolumeId> unlogged_watermarks;
 
  private:

@@ -328,12 +328,12 @@ Task<> IndexMerger::move_blocks(const MergeJob& job, std::vector<Record*> record
     const size_t count = data.size() / kBlockBytes;
     const bool has_space = co_await cleaner_.wait_for_move_space(count);
     std::vector<DamagedBlock> damaged_blocks;
-    for (size_t index = 0; has_space && index < count; ++index) {
+    for (size_t index = 0; index < count; ++index) {
       BlockEntry& entry = records[moved_count + index]->entry;
       if (compute_block_checksum(get_block(data, index).span()) != entry.get_checksum())
         damaged_blocks.push_back({records[moved_count + index]->first_block, entry.get_version()});
       // The error may end, so the block keeps its segment until it is repaired or overwritten.
-      if (unreadable.contains(entry.get_location())) continue;
+      if (!has_space || unreadable.contains(entry.get_location())) continue;
       // Keeping the old checksum keeps damaged data detectable.
       const BlockPointer moved{data_writer_.append_block(get_block(data, index)),
                                entry.get_checksum()};

@@ -46,6 +46,7 @@ class LogReplay {
   Task<> check_readable(Location first, uint64_t block_count, bool is_batch_confirmed);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
+  void record_unreadable_data(const Operation& operation, std::span<const BlockPointer> blocks);
   std::map<VolumeId, Truncation> list_truncations() const;
 
   Engine& engine_;
@@ -297,6 +298,7 @@ bool LogReplay::apply_complete_groups() {
       const auto blocks =
           std::span(blocks_).subspan(applied_block_count, operation.get_data_block_count());
       if (!engine_.copies.apply_operation(operation, blocks, {})) return false;
+      record_unreadable_data(operation, blocks);
       applied_block_count += blocks.size();
     }
     if (operations_[index].commit == Commit::kMutation) ++log_.end.position;
@@ -305,6 +307,17 @@ bool LogReplay::apply_complete_groups() {
   operations_.erase(operations_.begin(), operations_.begin() + applied_count);
   blocks_.erase(blocks_.begin(), blocks_.begin() + applied_block_count);
   return true;
+}
+
+void LogReplay::record_unreadable_data(const Operation& operation,
+                                       std::span<const BlockPointer> blocks) {
+  using enum OperationCode;
+  if (operation.code != kAppendWrite && operation.code != kPutData) return;
+  const auto [version, first_block, block_count] = operation.arguments;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (unreadable_locations_.contains(blocks[index].location))
+      engine_.replayed_damage[operation.volume].push_back({first_block + index, version});
+  }
 }
 
 }  // namespace

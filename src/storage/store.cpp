@@ -180,21 +180,23 @@ class LogStructuredStore final : public Store {
     CHECK_LE(block_count, kMaxEntryBlocks);
     scheduler_->record_read(block_count);
     tasks_.adopt(deliver_result(
+        volume,
         engine_->reader.read_blocks(get_existing_copy(volume), first_block, block_count, as_of),
         std::move(callback)));
   }
 
   void scan_blocks(VolumeId volume, ScanRequest request,
                    std::function<void(ScanResult)> callback) override {
-    tasks_.adopt(
-        deliver_result(engine_->reader.scan_blocks(get_existing_copy(volume), std::move(request)),
-                       std::move(callback)));
+    tasks_.adopt(deliver_result(
+        volume, engine_->reader.scan_blocks(get_existing_copy(volume), std::move(request)),
+        std::move(callback)));
   }
 
   void get_allocation(VolumeId volume, uint64_t first_block, uint64_t block_count,
                       std::function<void(std::vector<AllocationRun>)> callback,
                       Sequence as_of) override {
     tasks_.adopt(deliver_result(
+        volume,
         engine_->reader.get_allocation(get_existing_copy(volume), first_block, block_count, as_of),
         std::move(callback)));
   }
@@ -204,6 +206,8 @@ class LogStructuredStore final : public Store {
     co_await recover_store(*engine_, runtime_, std::move(options));
     queue_callback([this] { std::exchange(on_opened_, nullptr)({}); });
     if (needs_conversion()) co_return;
+    for (auto& [volume, blocks] : std::exchange(engine_->replayed_damage, {}))
+      report_damage(volume, std::move(blocks));
     scheduler_ = std::make_unique<Scheduler>(runtime_, *engine_, [this] { record_progress(); });
     record_progress();
     const bool has_adjacent_copies = co_await engine_->reader.load_directories(engine_->copies);
@@ -232,8 +236,11 @@ class LogStructuredStore final : public Store {
   }
 
   template <typename Value>
-  Task<> deliver_result(Task<Value> query, std::function<void(Value)> callback) {
+  Task<> deliver_result(VolumeId volume, Task<Value> query, std::function<void(Value)> callback) {
     Value value = co_await query;
+    if constexpr (std::is_same_v<Value, ReadResult>) report_damage(volume, value.damaged_blocks);
+    if constexpr (std::is_same_v<Value, ScanResult>)
+      report_damage(volume, list_damaged_blocks(value.extents));
     queue_callback([callback = std::move(callback), value = std::move(value)]() mutable {
       callback(std::move(value));
     });
@@ -252,6 +259,7 @@ class LogStructuredStore final : public Store {
   }
 
   void report_damage(VolumeId volume, std::vector<DamagedBlock> blocks) {
+    if (blocks.empty()) return;
     queue_callback([this, volume, blocks = std::move(blocks)] {
       const CopyState* copy = find_copy(volume);
       const auto on_damage_found = handlers_.on_damage_found;
@@ -338,6 +346,17 @@ void LogStructuredStore::collect_metrics(MetricList& metrics) const {
 
 }  // namespace
 }  // namespace storage
+
+std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents) {
+  std::vector<DamagedBlock> blocks;
+  for (const Extent& extent : extents) {
+    if (extent.kind != ExtentKind::kDamaged) continue;
+    for (uint64_t index = 0; index < extent.block_count; ++index) {
+      blocks.push_back({extent.first_block + index, extent.version});
+    }
+  }
+  return blocks;
+}
 
 std::unique_ptr<Store> open_store(Runtime& runtime, StoreOptions options,
                                   std::function<void(Result<>)> on_opened) {

@@ -135,6 +135,9 @@ struct DamagedBlock {
   Sequence version = 0;
 };
 
+// The blocks of the kDamaged extents.
+std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents);
+
 struct ReadResult {
   Buffer data;  // Not shared. The content of damaged_blocks is unspecified.
   std::vector<DamagedBlock> damaged_blocks;
@@ -184,7 +187,8 @@ class Store {
     // A write or sync has failed, the file was unlinked or replaced, or both copies of some
     // metadata are damaged. Called once; the state in memory stays readable.
     std::function<void(const Error&)> on_failed;
-    // Cleaning or defragmentation has met corrupt or unreadable blocks of an existing copy.
+    // A query, the cleaner, defragmentation or recovery has met damaged blocks of an existing copy.
+    // It precedes the query's callback, and does not depend on what its caller does with that.
     std::function<void(VolumeId, const std::vector<DamagedBlock>&)> on_damage_found{};
   };
 

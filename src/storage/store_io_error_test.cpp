@@ -185,6 +185,70 @@ TEST_F(StoreIoErrorTest, CleanerReportsUnreadableAndCorruptBlocks) {
   EXPECT_THAT(reported_blocks, testing::ElementsAre(1, 2));
 }
 
+TEST_F(StoreIoErrorTest, QueriesReportDamageThatTheirCallersIgnore) {
+  ASSERT_TRUE(open_store());
+  add_bad_sectors_for_data(1);
+  add_bad_sectors_for_data(2);
+  corrupt_data_block(3, 4);
+  store->read_blocks(kVolume, 1, 1, [](const ReadResult&) {});
+  store->scan_blocks(kVolume, {.versions = SequenceRanges::make_complete(), .first_block = 2},
+                     [](const ScanResult&) {});
+  world.run_for(1s);
+  EXPECT_THAT(reported_blocks, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(StoreIoErrorTest, RecoveryReportsUnreadableDataInTheLog) {
+  ASSERT_TRUE(open_store());
+  run_checkpoint();
+  write_blocks(kVolume, kBlockCount, 1);
+  write_blocks(kVolume, 0, 1);
+  wait_until_durable();
+  add_bad_sectors_for_data(kBlockCount);
+  restart_after_power_loss();
+  EXPECT_THAT(reported_blocks, testing::ElementsAre(kBlockCount));
+}
+
+TEST_F(StoreIoErrorTest, SlowBadSectorIsReadRarelyUntilItsErrorEnds) {
+  ASSERT_TRUE(open_store());
+  get_disk().set_conditions({.read_error_latency = 7s});
+  add_bad_sectors_for_data(20);
+  const uint64_t& error_count = get_disk().get_counters().bad_sector_read_count;
+  ASSERT_THAT(read_blocks(kVolume, 16, 8).damaged_blocks, testing::SizeIs(1));
+  EXPECT_EQ(error_count, 2U);
+
+  Duration max_io_age{};
+  for (int second = 0; second < 3600; ++second) {
+    store->read_blocks(kVolume, 16, 8, [](const ReadResult& result) {
+      EXPECT_THAT(result.damaged_blocks, testing::SizeIs(1));
+    });
+    world.run_for(1s);
+    max_io_age = std::max(max_io_age, store->get_oldest_io_age());
+  }
+  EXPECT_LE(error_count, 12U);
+  EXPECT_LT(max_io_age, 100ms);
+
+  get_file().clear_bad_sectors();
+  world.run_for(11min);
+  expect_all_blocks();
+}
+
+TEST_F(StoreIoErrorTest, SlowBadSectorServesAgainOnceItIsWritten) {
+  ASSERT_TRUE(open_store());
+  store->advance_watermark(kVolume, kBlockCount);
+  get_disk().set_conditions({.read_error_latency = 7s});
+  const Location location = find_data(20);
+  get_file().add_bad_sector(location * kBlockBytes);
+  ASSERT_THAT(read_blocks(kVolume, 20, 1).damaged_blocks, testing::SizeIs(1));
+  EXPECT_TRUE(commit_entry(kVolume, EntryKind::kZero, 0, kBlockCount));
+  // This ends long before the block's retry, and reads whatever is stored in its place.
+  for (int round = 0; round < 500; ++round) {
+    const Sequence sequence = write_blocks(kVolume, 0, 32);
+    wait_until_durable();
+    expect_blocks(kVolume, 0, 32, sequence);
+  }
+  EXPECT_FALSE(get_file().has_bad_sector(location * kBlockBytes, kBlockBytes));
+}
+
 TEST_F(StoreIoErrorTest, CleanerKeepsTailBlockThatWasUnreadableAtOpening) {
   constexpr VolumeId kOtherVolume{2};
   add_bad_sectors_for_data(kBlockCount - 1);

@@ -5,9 +5,7 @@
 namespace buddy::storage {
 namespace {
 
-// Reading a bad sector can take seconds, so the pause grows with the duration of an attempt.
-constexpr Duration kMinRetryDelay = 1s;
-constexpr int kRetryDelayFactor = 10;
+constexpr Duration kRetryDelay = 1s;
 
 struct UnreadableBlock {
   Sequence sequence = 0;
@@ -87,8 +85,7 @@ Task<> TailReloader::reload_tail(VolumeId volume) {
     log_event(LogLevel::kInfo, "store_tail_reloaded", "volume={} sequence={} block={}", volume,
               unreadable.sequence, unreadable.block);
   }
-  const MonotonicTime end_time = runtime_.get_time();
-  retry_time = end_time + std::max(kMinRetryDelay, kRetryDelayFactor * (end_time - start_time));
+  retry_time = runtime_.get_time() + kRetryDelay;
 }
 
 }  // namespace buddy::storage

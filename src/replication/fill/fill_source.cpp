@@ -4,7 +4,7 @@
 
 #include "common/seeded_bug.h"
 #include "replication/copy_record.h"
-#include "replication/repair/damage_tracker.h"
+#include "replication/repair/block_repairer.h"
 #include "replication/wire_codec.h"
 #include "rpc/range_codec.h"
 
@@ -109,7 +109,6 @@ void FillSource::discard_chunk() {
 // If no chunk results, the controller finds the fill stalled, and orders it from another source.
 void FillSource::handle_scan(ScanResult result, uint64_t max_data_bytes) {
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
-  host_.get_damage_tracker().record_damage(source_volume_, damaged);
   if (!parent_snapshot_ || damaged.empty()) return accept_scan(std::move(result), max_data_bytes);
   if (result.has_unreadable_blocks) return;
   confirm_parent_loss(damaged, [this, result = std::move(result), max_data_bytes] {

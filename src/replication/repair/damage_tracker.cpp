@@ -15,9 +15,9 @@ constexpr size_t kMaxStoredRangeCount = 32;
 // Reading a bad sector can take seconds, so checks become rare while the sources stay the same.
 constexpr Duration kMinCheckInterval = 500ms;
 constexpr Duration kMaxCheckInterval = 30s;
-// Checks bypass the disk scheduler, so they are limited to 4 MiB/s under any re-copy budget.
-constexpr Duration kDelayPerBlock = 1ms;
-constexpr uint64_t kChunkBlocks = 32;
+// Limits the repairs to 4 MiB/s under any re-copy budget.
+constexpr Duration kDelayPerDamagedBlock = 1ms;
+constexpr uint64_t kChunkBytes = 128 * kKiB;
 constexpr Duration kDurabilityPollInterval = 10ms;
 
 // Returns a superset of `blocks` with at most `max_count` ranges.
@@ -43,17 +43,6 @@ std::vector<DamagedBlock> list_damaged_tail_blocks(const CopyState& copy) {
 }
 
 }  // namespace
-
-std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents) {
-  std::vector<DamagedBlock> blocks;
-  for (const Extent& extent : extents) {
-    if (extent.kind != ExtentKind::kDamaged) continue;
-    for (uint64_t index = 0; index < extent.block_count; ++index) {
-      blocks.push_back({extent.first_block + index, extent.version});
-    }
-  }
-  return blocks;
-}
 
 std::vector<DamagedBlock> list_damaged_blocks(const LogEntry& entry) {
   std::vector<DamagedBlock> blocks;
@@ -110,23 +99,30 @@ DamageTracker::DamageTracker(ReplicaHost& host)
 void DamageTracker::record_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks) {
   Store& store = host_.get_store();
   if (blocks.empty() || !store.find_copy(volume)->exists) return;
-  if (check_ && check_->volume == volume && check_->remaining.add_blocks(blocks)) {
-    check_->remaining.exhausted_sources.clear();
+  // Starts a batch, which takes the report along.
+  if (add_damage(volume, blocks)) host_.get_control_batch();
+  store_damage(volume, copies_.at(volume).damage);
+}
+
+bool DamageTracker::add_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks) {
+  if (check_ && check_->volume == volume) {
+    for (const DamagedBlock& block : blocks)
+      check_->reported_blocks.emplace(block.block, block.version);
   }
   DamagedCopy& copy = copies_[volume];
-  if (copy.damage.add_blocks(blocks)) {
-    log_event(LogLevel::kWarning, "block_damaged", "volume={} block={} version={} block_count={}",
-              volume, blocks.front().block, blocks.front().version, blocks.size());
-    copy.damage.exhausted_sources.clear();
-    copy.check_interval = {};
-    copy.check_time = {};
-    // Starts a batch, which takes the report along.
-    host_.get_control_batch();
-  }
-  if (!load_damaged_blocks(*store.find_copy(volume)).contains(copy.damage.blocks)) {
-    store_damaged_blocks(store, volume,
-                         merge_closest_ranges(copy.damage.blocks, kMaxStoredRangeCount));
-  }
+  if (!copy.damage.add_blocks(blocks)) return false;
+  log_event(LogLevel::kWarning, "block_damaged", "volume={} block={} version={} block_count={}",
+            volume, blocks.front().block, blocks.front().version, blocks.size());
+  copy.damage.exhausted_sources.clear();
+  copy.check_interval = {};
+  copy.check_time = {};
+  return true;
+}
+
+void DamageTracker::store_damage(VolumeId volume, const Damage& damage) {
+  Store& store = host_.get_store();
+  if (load_damaged_blocks(*store.find_copy(volume)).contains(damage.blocks)) return;
+  store_damaged_blocks(store, volume, merge_closest_ranges(damage.blocks, kMaxStoredRangeCount));
 }
 
 void DamageTracker::forget_copy(VolumeId volume) {
@@ -135,7 +131,11 @@ void DamageTracker::forget_copy(VolumeId volume) {
 }
 
 void DamageTracker::check_damage_if_due() {
-  for (auto& [volume, copy] : copies_) update_sources(volume, copy);
+  const bool is_first_call = !std::exchange(has_stored_early_damage_, true);
+  for (auto& [volume, copy] : copies_) {
+    if (is_first_call) store_damage(volume, copy.damage);
+    update_sources(volume, copy);
+  }
   if (!check_) start_due_check();
 }
 
@@ -198,8 +198,7 @@ void DamageTracker::start_due_check() {
       copies_, {}, [](const auto& entry) { return entry.second.check_time; });
   if (next == copies_.end() || host_.get_runtime().get_time() < next->second.check_time) return;
   auto& [volume, copy] = *next;
-  check_ = std::make_unique<Check>();
-  check_->volume = volume;
+  check_ = std::make_unique<Check>(host_.get_disk_scheduler(), volume);
   check_->sources = copy.reachable_sources;
   check_->unchecked_blocks = copy.damage.blocks;
   check_->remaining.exhausted_sources = {check_->sources.begin(), check_->sources.end()};
@@ -220,24 +219,27 @@ void DamageTracker::advance_check() {
     return check_timer_->start(kDurabilityPollInterval);
   }
   const SequenceRange range = check_->unchecked_blocks.get_ranges().front();
-  store.scan_blocks(
-      check_->volume,
-      {.versions = SequenceRanges::make_complete(),
-       .first_block = range.after,
-       .end_block = range.through,
-       .max_data_bytes = kChunkBlocks * kBlockBytes},
-      check_->lifetime.guard([this](const ScanResult& result) { handle_scan(result); }));
+  const ScanRequest request{.versions = SequenceRanges::make_complete(),
+                            .first_block = range.after,
+                            .end_block = range.through,
+                            .max_data_bytes = kChunkBytes};
+  check_->reads.submit(
+      std::min(range.through - range.after, kChunkBytes / kBlockBytes) * kBlockBytes,
+      [this, request](auto on_finished) {
+        host_.get_store().scan_blocks(check_->volume, request, std::move(on_finished));
+      },
+      [this](const ScanResult& result) { handle_scan(result); });
 }
 
 void DamageTracker::handle_scan(const ScanResult& result) {
   check_->unchecked_blocks = check_->unchecked_blocks.subtract({{0, result.next_block}});
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
-  const Duration delay =
-      kDelayPerBlock * (count_data_bytes(result.extents) / kBlockBytes + damaged.size());
-  if (damaged.empty()) return check_timer_->start(delay);
+  if (damaged.empty()) return check_timer_->start(Duration::zero());
   host_.get_repairer().repair_blocks_in_background(
       check_->volume, damaged, check_->sources,
-      check_->lifetime.guard([this, delay, extents = result.extents](const RepairResult& repair) {
+      check_->lifetime.guard([this, damaged, extents = result.extents](const RepairResult& repair) {
+        for (const DamagedBlock& block : damaged)
+          check_->reported_blocks.erase({block.block, block.version});
         check_->remaining.add_blocks(repair.unrepaired_blocks);
         for (const DamagedBlock& block : repair.unrepaired_blocks) {
           check_->remaining.add_visible_block(
@@ -251,12 +253,16 @@ void DamageTracker::handle_scan(const ScanResult& result) {
         for (const DiskId source : repair.unreadable_sources) {
           check_->remaining.exhausted_sources.erase(source);
         }
-        check_timer_->start(delay);
+        check_timer_->start(kDelayPerDamagedBlock * damaged.size());
       }));
 }
 
 void DamageTracker::finish_check() {
   const std::unique_ptr<Check> check = std::move(check_);
+  std::vector<DamagedBlock> reported_blocks;
+  for (const auto& [block, version] : check->reported_blocks)
+    reported_blocks.push_back({block, version});
+  if (check->remaining.add_blocks(reported_blocks)) check->remaining.exhausted_sources.clear();
   store_damaged_blocks(host_.get_store(), check->volume,
                        merge_closest_ranges(check->remaining.blocks, kMaxStoredRangeCount));
   if (check->remaining.block_count == 0) {

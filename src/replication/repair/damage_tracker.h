@@ -14,6 +14,7 @@
 
 #include "common/lifetime.h"
 #include "replication/repair/block_repairer.h"
+#include "replication/role/read_queue.h"
 
 namespace buddy {
 
@@ -23,6 +24,9 @@ class DamageTracker {
   explicit DamageTracker(ReplicaHost& host);
 
   void record_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks);
+  // Replaces record_damage until a controller has accepted the store, and leaves the store
+  // unchanged. `blocks` is not empty. Returns false if all of them were known.
+  bool add_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks);
   // The copy has been released.
   void forget_copy(VolumeId volume);
   // Call every kHeartbeatInterval, once a controller has accepted the store.
@@ -66,15 +70,23 @@ class DamageTracker {
 
   // One pass over a copy's damaged blocks, which reads them and tries to repair them.
   struct Check {
-    VolumeId volume{};
+    Check(DiskScheduler& scheduler, VolumeId checked_volume)
+        : volume(checked_volume), reads(scheduler, volume, DiskScheduler::Class::kBackground) {}
+
+    VolumeId volume;
+    ReadQueue reads;
     std::vector<DiskId> sources;
     SequenceRanges unchecked_blocks;
+    // The blocks and versions that were reported during the check, until it has tried to repair
+    // them. Its own scans report too.
+    std::set<std::pair<uint64_t, Sequence>> reported_blocks;
     Damage remaining;
     // Set once every block is checked: the store position that includes the repairs.
     std::optional<StorePosition> end_position;
     Lifetime lifetime;
   };
 
+  void store_damage(VolumeId volume, const Damage& damage);
   void update_sources(VolumeId volume, DamagedCopy& copy);
   void start_due_check();
   void advance_check();
@@ -86,12 +98,11 @@ class DamageTracker {
   std::unique_ptr<Check> check_;
   std::unique_ptr<Timer> check_timer_;
   Duration source_wait_ = Duration::max();
+  bool has_stored_early_damage_ = false;
   uint64_t reported_session_ = 0;
   std::string reported_bytes_;
 };
 
-// The blocks of the kDamaged extents.
-std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents);
 // The blocks that are damaged once `entry` is applied.
 std::vector<DamagedBlock> list_damaged_blocks(const LogEntry& entry);
 

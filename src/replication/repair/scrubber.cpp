@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/repair/damage_tracker.h"
 #include "replication/wire_codec.h"
 #include "rpc/server_condition.h"
 
@@ -68,9 +67,8 @@ void Scrubber::handle_scan(const ScanResult& result, MonotonicTime start_time) {
   position_.next_block = result.next_block;
   const uint64_t scanned_bytes = count_data_bytes(result.extents);
   scrubbed_bytes_ += scanned_bytes;
-
+  // The store has reported them for a repair.
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
-  host_.get_damage_tracker().record_damage(position_.volume, damaged);
   schedule_next_chunk(std::max(scanned_bytes + damaged.size() * kBlockBytes, kBlockBytes),
                       start_time);
 }

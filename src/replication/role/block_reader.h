@@ -79,7 +79,6 @@ class BlockReader {
                      const std::function<void(ReplyStatus, BlockContents)>& callback) {
     const MonotonicTime start_time = host_.get_runtime().get_time();
     auto on_repaired = [=, this](const RepairResult& repair) {
-      host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
       if (repair.outcome <= RepairOutcome::kUnstored)
         return callback(ReplyStatus::kOk, repair.unstored_blocks);
       const ReplyStatus status = get_failure_status(repair);

@@ -91,9 +91,12 @@ FaultRepair add_bad_sectors(const FaultTarget& target) {
   // After a crash, the tail is read from the disk.
   const bool is_crash = target.random.generate_bool(0.5);
   if (is_crash) target.server.kill();
-  cluster.add_bad_sectors(target.server, target.random.generate_bool(0.5) ? 8 : 10'000);
-  if (!is_crash) return {};
-  return [&server = target.server] { server.start(); };
+  const bool are_few = target.random.generate_bool(0.5);
+  cluster.add_bad_sectors(target.server, are_few ? 8 : 10'000);
+  if (is_crash) return [&server = target.server] { server.start(); };
+  if (!are_few) return {};
+  return change_condition(target, &DiskConditions::read_error_latency,
+                          target.random.generate_between(1s, 7s));
 }
 
 // The server runs for a while without its disk: with an empty one, or a duplicate of another's.

@@ -51,7 +51,13 @@ class SimulatedDisk::OpenFile final : public File {
       callback = [callback = std::move(callback)](const Result<>&) {
         callback(make_error(ErrorCode::kIoError, "simulated bad sector"));
       };
-      return submit(std::move(callback), /*needs_space=*/false, size_bytes, nullptr);
+      ++disk_.counters_.bad_sector_read_count;
+      const DiskConditions& conditions = disk_.conditions_;
+      submit(std::move(callback), /*needs_space=*/false, size_bytes, nullptr, /*is_read=*/false,
+             conditions.read_error_latency);
+      if (conditions.is_blocked_by_read_errors)
+        disk_.next_admission_time_ += conditions.read_error_latency;
+      return;
     }
     submit(
         std::move(callback), /*needs_space=*/false, size_bytes,
@@ -116,7 +122,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void submit(Callback callback, bool needs_space, uint64_t transfer_bytes,
-              std::function<void(bool)> apply, bool is_read = false) {
+              std::function<void(bool)> apply, bool is_read = false, Duration extra_latency = {}) {
     if (record_->open_file != this) return;
     Random& random = disk_.queue_.get_random();
     const DiskConditions& conditions = disk_.conditions_;
@@ -136,7 +142,7 @@ class SimulatedDisk::OpenFile final : public File {
         random.generate_between(conditions.minimum_latency, conditions.maximum_latency);
     // The effect precedes the callback by a random time, as it does on a device with a queue.
     const Duration effect_delay = random.generate_between(0s, latency);
-    disk_.queue_.schedule(disk_.admit_operation(transfer_bytes) + effect_delay,
+    disk_.queue_.schedule(disk_.admit_operation(transfer_bytes) + extra_latency + effect_delay,
                           [=, this, weak = std::weak_ptr(operation)] {
                             if (!weak.expired()) execute(weak, latency - effect_delay);
                           });

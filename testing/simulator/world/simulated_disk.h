@@ -30,6 +30,10 @@ struct DiskConditions {
   uint64_t bytes_per_second = 0;
   // Unless 0, the file system is full for a file that would have more allocated bytes than this.
   uint64_t max_file_bytes = 0;
+  // A read of a bad sector fails only after this time, which is 1 to 7 s on a real drive.
+  Duration read_error_latency{};
+  // Later operations wait for that read.
+  bool is_blocked_by_read_errors = false;
 };
 
 // The files of one host.
@@ -40,6 +44,7 @@ class SimulatedDisk {
   struct Counters {
     uint64_t read_count = 0;
     uint64_t read_bytes = 0;
+    uint64_t bad_sector_read_count = 0;
     uint64_t write_count = 0;
     uint64_t written_bytes = 0;
     uint64_t sync_count = 0;
