@@ -109,6 +109,32 @@ def test_backup_ignores_an_existing_partial_file(create_cluster, scratch_directo
     assert not backup.exists() or backup.stat().st_mode & 0o077 == 0
 
 
+@pytest.mark.shared_cluster
+@pytest.mark.parametrize("command", [
+    ("control", "backup"),
+    ("bench", "--duration", "100ms", "--output"),
+    ("bench", "--duration", "100ms", "--history")])
+def test_command_replaces_only_its_own_output(cluster, scratch_directory, command):
+    path = scratch_directory / "output"
+    path.touch()
+    cluster.run(*command, path)
+    cluster.run(*command, path)
+    damaged_output = b"x" + path.read_bytes()[1:]
+    for content in (damaged_output, b"the only copy of a key\n"):
+        path.write_bytes(content)
+        assert "exists, and" in cluster.run_failing(*command, path)
+        assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("name", ["servers.txt", "prometheus_targets.json"])
+def test_init_keeps_a_foreign_file_with_the_name_of_a_generated_one(scratch_directory, name):
+    deployment = Deployment(scratch_directory, "/var/lib/buddy/{name}")
+    deployment.output.mkdir()
+    (deployment.output / name).write_text("content")
+    assert deployment.run_init().returncode == 1
+    assert (deployment.output / name).read_text() == "content"
+
+
 def test_backup_to_standard_output_is_complete_or_fails(create_cluster, scratch_directory):
     cluster = create_cluster("--servers", 2)
     link = scratch_directory / "stdout"  # Like /dev/stdout, which the bug would replace.

@@ -19,6 +19,19 @@ constexpr Duration kIoTimeout = 30min;
 constexpr Duration kStartDelay = 50ms;
 constexpr uint32_t kMaxTemporaryVolumeCount = 10'000;
 
+// Fails if writing `path` would destroy anything but an earlier output, which starts with `prefix`.
+Result<> check_replaceable(const std::string& path, std::string_view prefix, const char* option) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return {};
+  std::ifstream file(path, std::ios::binary);
+  std::string start(prefix.size(), '\0');
+  file.read(start.data(), static_cast<std::streamsize>(start.size()));
+  if (file.is_open() && (file.gcount() == 0 || start == prefix)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} exists, and was not written by `buddy bench {}`: choose another path, or "
+                    "move it away",
+                    path, option);
+}
+
 // Binds an option whose value is one of the keys of `choices`.
 template <typename Value>
 void add_choice(OptionList& options, std::string name, Value& target, std::string description,
@@ -250,6 +263,10 @@ class BenchCommand : public Command {
   }
 
   Result<> run_and_report(const GlobalOptions& global) {
+    RETURN_IF_ERROR(check_replaceable(output_path_, R"({"format_version":)", "--output"));
+    RETURN_IF_ERROR(check_replaceable(
+        history_path_, {reinterpret_cast<const char*>(&kHistoryMagic), sizeof(kHistoryMagic)},
+        "--history"));
     // Opened first, so that a bad path does not cost a whole run.
     std::ofstream output;
     if (!output_path_.empty()) output.open(output_path_);

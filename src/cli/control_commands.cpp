@@ -124,11 +124,17 @@ class BackupCommand : public TransferCommand {
     if (std::error_code ignored; !std::filesystem::is_regular_file(path_, ignored)) return {};
     const Result<std::string> content = read_file(path_);
     RETURN_IF_ERROR(content);
+    if (content->empty()) return {};
     const auto get_cluster_id = [](const StateMachine& machine) {
       return machine.get_state().cluster_id;
     };
     const Result<uint64_t> previous_id = load_snapshot(*content).map(get_cluster_id);
-    if (!previous_id) return {};
+    if (!previous_id) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} exists, and is not an intact backup: choose another path, or move it "
+                        "away",
+                        path_);
+    }
     const Result<uint64_t> current_id = load_snapshot(backup_).map(get_cluster_id);
     RETURN_IF_ERROR(current_id);
     if (*previous_id == *current_id) return {};

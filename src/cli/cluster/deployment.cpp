@@ -318,12 +318,14 @@ Result<> write_deployment(Topology& topology, const fs::path& output_directory,
                           bool may_self_attach) {
   const fs::path credentials = output_directory / kCredentialsDirectory;
   const fs::path hosts = output_directory / kHostsDirectory;
-  if (!fs::exists(credentials) &&
-      (fs::exists(hosts) || fs::exists(output_directory / "cluster.toml"))) {
+  for (const fs::path& generated :
+       {hosts, output_directory / "cluster.toml", output_directory / kInventoryFile,
+        output_directory / "prometheus_targets.json"}) {
+    if (fs::exists(credentials) || !fs::exists(generated)) continue;
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has hosts/ or cluster.toml but no credentials/: restore the credentials, "
-                      "or use an empty directory for a new cluster",
-                      output_directory.string());
+                      "{} has {} but no credentials/: restore the credentials, or use an empty "
+                      "directory for a new cluster",
+                      output_directory.string(), generated.filename().string());
   }
   const Result<std::vector<fs::path>> previous_configs = list_previous_configs(topology, hosts);
   RETURN_IF_ERROR(previous_configs);
