@@ -1,13 +1,15 @@
 """A cell without its control plane affects no guest of another cell."""
 
 import json
+import re
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
+from control_plane import (
+    bootstrap_etcd, confirm_restore, destroy_control_plane, has_finding, restore_control_plane)
 from gateways import Gateway
 from harness import GATEWAY_NAME, MIB, SECTOR, wait_until
 from nbd_tools import start_qemu, start_qemu_io, try_write
@@ -249,6 +251,59 @@ def test_name_of_two_cells_is_refused_until_one_volume_is_deleted(cluster, scrat
     wait_until(lambda: has_finding(cluster, "duplicate_name"), "the root has both names")
     assert not try_write(cluster.get_uri("disk1"), 0x11)
     assert "both have" in cluster.run_failing("volume", "delete", "disk1", "--force")
+    time.sleep(2)  # The root's next answer reaches cell 1.
+    root_controllers = [name for name in cluster.get_control_names(0) if "controller" in name]
+    cluster.pause(*root_controllers)
+    assert not try_write(cluster.get_uri("disk1"), 0x11)
+    assert "both have" in cluster.run_failing("volume", "show", "disk1")
+    cluster.resume(*root_controllers)
     cluster.run("volume", "delete", "disk1", "--force", "--cell", 1)
     assert cluster.get_volume("disk1")["cell"] == 0
     assert try_write(cluster.get_uri("disk1"), 0x11)
+
+
+def test_cell_that_runs_without_reporting_is_not_removed(cluster):
+    cluster.kill(*(name for name in cluster.get_control_names(1) if "etcd" in name))
+    wait_until(lambda: not cluster.run_json("cell", "list")[1]["is_reporting"], "cell 1 is silent")
+    assert "still run" in cluster.run_failing("cell", "remove", 1, "--force")
+
+
+def test_root_whose_backup_lacks_a_cell_accepts_no_empty_log(create_cluster, scratch_directory):
+    cluster = create_cluster("--servers", 3)
+    cluster.run("control", "backup", scratch_directory / "root.backup")
+    cluster.up("--cells", 2, "--servers", 6)
+    cluster.create_volume("disk", "1M", "--cell", 1)
+    cluster.run("control", "backup", scratch_directory / "cell.backup", "--cell", 1)
+    for cell in (0, 1):
+        destroy_control_plane(cluster, cell=cell)
+    restore_control_plane(cluster, scratch_directory / "root.backup", cell=0)
+    wait_until(lambda: cluster.run("control", "confirm", "--cell", 0, check=False).returncode == 0,
+               "the restore is confirmed")
+    bootstrap_etcd(cluster, cell=1)
+    cluster.start(*(name for name in cluster.get_control_names(1) if "controller" in name))
+    wait_until(lambda: "no server has joined" in cluster.run("status", check=False).stdout,
+               "the root refuses the empty log")
+
+    destroy_control_plane(cluster, cell=1)
+    restore_control_plane(cluster, scratch_directory / "cell.backup", cell=1)
+    confirm_restore(cluster, "--cell", 1)
+    wait_until(lambda: cluster.run_json("cell", "list")[1]["is_reporting"], "cell 1 is accepted")
+    assert cluster.get_volume("disk")["cell"] == 1
+
+
+def test_server_commands_skip_the_retired_record_in_another_cell(create_cluster):
+    cluster = create_cluster("--cells", 2, "--servers", 12, "--servers-per-rack", 2)
+    name = cluster.run_json("server-admin", "list", "--cell", 0)[0]["name"]
+    cluster.destroy(name)
+    cluster.run("server-admin", "remove", name)
+    topology = cluster.directory / "topology.toml"
+    topology.write_text("\n\n".join(
+        re.sub(r"(?m)^rack = .*$", 'rack = "new"\ncell = 1', re.sub(r"(?m)^cell = 0\n?", "", entry))
+        if f'name = "{name}"' in entry else entry for entry in topology.read_text().split("\n\n")))
+    cluster.start(name)
+    wait_until(lambda: len(cluster.run_json("server-admin", "list", "--cell", 1)) == 7,
+               "the server has joined cell 1")
+    for command in ("maintenance", "activate") * 5:
+        assert cluster.run_json("server-admin", command, name)["cell"] == 1
+    cluster.run("server-admin", "activate", name, "--cell", 0)
+    assert "pass --cell" in cluster.run_failing("server-admin", "drain", name)

@@ -2,9 +2,11 @@
 
 #include "admin/clone_creation.h"
 #include "admin/reply_merge.h"
+#include "admin/server_location.h"
 #include "admin/status_merge.h"
 #include "admin/stop_selection.h"
 #include "admin/volume_creation.h"
+#include "rpc/duplicate_name.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -117,10 +119,15 @@ void call_until_success(CellCalls& cells, const Request& request, const CallTime
   }
 }
 
-void find_cell(CellCalls& cells, const Request& query, const CallTimeouts& timeouts,
-               const ClusterAdmin::CellCallback& callback) {
-  call_until_success(cells, query, timeouts, [callback](CellId cell, const auto& reply) {
-    callback(reply.map([&](const auto&) { return cell; }));
+// Without the root's referral. A cell that knows of no duplicate has the only volume of that name.
+void find_volume(CellCalls& cells, const std::string& name, const CallTimeouts& timeouts,
+                 const ClusterAdmin::CellCallback& callback) {
+  Request query;
+  query.mutable_show_volume()->set_name(name);
+  call_until_success(cells, query, timeouts, [callback, name](CellId cell, const auto& reply) {
+    if (!reply || !reply->has_duplicate_name())
+      return callback(reply.map([&](const auto&) { return cell; }));
+    callback(tl::unexpected(make_duplicate_name_error(cell, name)));
   });
 }
 
@@ -151,7 +158,9 @@ void ClusterAdmin::call(Request request, const AdminCallOptions& options, AdminC
       return locate_volume(get_subject_volume(request), timeouts, call_found_cell);
     case Scope::kServer:
       query.mutable_list_servers()->set_name(request.set_server_mode().name());
-      return find_cell(cells_, query, timeouts, call_found_cell);
+      return call_all(query, timeouts, [call_found_cell](const Result<proto::AdminReply>& records) {
+        call_found_cell(records.and_then(locate_server));
+      });
     case Scope::kNewVolumes:
       return create_volumes(cells_, request.create_volumes(), timeouts, std::move(callback));
     case Scope::kGateway:
@@ -184,13 +193,11 @@ void ClusterAdmin::locate_volume(const std::string& name, const CallTimeouts& ti
     const bool has_entry = reply && !reply->referrals().referrals().empty();
     if (has_entry && reply->referrals().referrals(0).has_cell())
       return callback(CellId{reply->referrals().referrals(0).cell()});
-    Request show;
-    show.mutable_show_volume()->set_name(name);
-    if (!reply || has_entry) return find_cell(cells_, show, timeouts, callback);
+    if (!reply || has_entry) return find_volume(cells_, name, timeouts, callback);
     // A restored cell may have a volume whose name the root has released, for `volume confirm` or
     // `volume delete`. Otherwise the root words the error.
-    find_cell(cells_, show, root_timeouts,
-              [callback](const Result<CellId>& cell) { callback(cell.value_or(kRootCell)); });
+    find_volume(cells_, name, root_timeouts,
+                [callback](const Result<CellId>& cell) { callback(cell.value_or(kRootCell)); });
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/server_location.h"
 #include "admin/status_merge.h"
 #include "common/check.h"
 
@@ -130,9 +131,10 @@ Result<proto::AdminReply> merge_replies(const proto::AdminRequest& request, Cell
     std::sort(servers.pointer_begin(), servers.pointer_end(),
               [](const auto* left, const auto* right) { return left->name() < right->name(); });
   }
-  // Only one cell has a server, so the others cannot add to the answer.
-  if (!request.list_servers().name().empty() || !request.list_volumes().server().empty())
+  if (!request.list_servers().name().empty() &&
+      std::ranges::any_of(reply.server_list().servers(), is_server_running)) {
     reply.clear_silent_cells();
+  }
   return reply;
 }
 

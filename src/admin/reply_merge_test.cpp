@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "admin/server_location.h"
 #include "admin/status_merge.h"
 #include "admin/stop_selection.h"
 #include "admin/volume_creation.h"
@@ -73,6 +74,38 @@ TEST(ReplyMergeTest, ServerIsUnknownOnlyIfEveryCellSaysSo) {
       check_complete(merge(parse_text("server_list { servers {} }"), make_silence()).value()));
 }
 
+TEST(ServerLocationTest, RecordOfARetiredServerNeverPassesForTheServer) {
+  const auto make_record = [](int cell, const char* state, const char* mode) {
+    return parse_text(fmt::format("server_list {{ servers {{ cell: {} state: '{}' mode: {} }} }}",
+                                  cell, state, mode));
+  };
+  const auto locate = [](const Result<proto::AdminReply>& root,
+                         const Result<proto::AdminReply>& first) {
+    const Result<CellId> cell =
+        merge_replies(parse_text<proto::AdminRequest>("list_servers { name: 's' }"),
+                      {{kRootCell, root}, {kFirstCell, first}})
+            .and_then(locate_server);
+    return cell ? fmt::format("cell {}", *cell) : "refused";
+  };
+  const auto removed = make_record(0, "removed", "MODE_REMOVED");
+  const auto drained = make_record(0, "down", "MODE_DRAINING");
+  EXPECT_EQ(locate(removed, make_record(1, "up", "MODE_ACTIVE")), "cell 1");
+  EXPECT_EQ(locate(removed, make_record(1, "down", "MODE_ACTIVE")), "cell 1");
+  EXPECT_EQ(locate(removed, make_error(ErrorCode::kNotFound, "no such server")), "cell 0");
+  EXPECT_EQ(locate(make_silence(), make_record(1, "up", "MODE_ACTIVE")), "cell 1");
+  EXPECT_EQ(locate(removed, make_record(1, "removed", "MODE_REMOVED")), "refused");
+  EXPECT_EQ(locate(drained, make_record(1, "up", "MODE_ACTIVE")), "refused");
+  EXPECT_EQ(locate(removed, make_silence()), "refused");
+  EXPECT_EQ(locate(drained, make_silence()), "refused");
+}
+
+TEST(ReplyMergeTest, VolumesOfAServerAreIncompleteWithASilentCell) {
+  const auto request = parse_text<proto::AdminRequest>("list_volumes { server: 's' }");
+  EXPECT_FALSE(check_complete(merge_replies(request, {{kRootCell, parse_text("volume_page {}")},
+                                                      {kFirstCell, make_silence()}})
+                                  .value()));
+}
+
 TEST(ReplyMergeTest, StatusAddsUpTheCellsAndCountsASilentOneAsUnknown) {
   const auto part = parse_text(R"(status {
     volumes { healthy: 3 degraded: 1 } recopy { replay_bytes: 5 seconds_to_heal: 2 }
@@ -101,7 +134,8 @@ TEST(ReplyMergeTest, StatusAddsUpTheCellsAndCountsASilentOneAsUnknown) {
 
 TEST(StopSelectionTest, FailsOnlyIfASilentCellMayHaveASelectedProcess) {
   const auto servers = parse_text(R"(
-    server_list { servers { name: "s" zone: "a" rack: "r" cell: 2 } }
+    server_list { servers { name: "s" zone: "a" rack: "r" cell: 2 }
+                  servers { name: "old" state: "removed" mode: MODE_REMOVED } }
     silent_cells { cell: 1 error_code: 1 }
   )");
   const auto split = [&](const std::string& text) {
@@ -109,7 +143,8 @@ TEST(StopSelectionTest, FailsOnlyIfASilentCellMayHaveASelectedProcess) {
   };
   for (const char* text : {"names: 's'", "racks: 'a/r'"})
     EXPECT_THAT(split(text).value(), ElementsAre(Pair(kSecondCell, testing::_)));
-  for (const char* text : {"names: ['s', 't']", "racks: 'r'", "racks: 'b/r'", "zones: 'a'"})
+  for (const char* text :
+       {"names: ['s', 't']", "names: 'old'", "racks: 'r'", "racks: 'b/r'", "zones: 'a'"})
     EXPECT_FALSE(split(text)) << text;
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/reply_merge.h"
+#include "admin/server_location.h"
 
 namespace buddy {
 namespace {
@@ -37,6 +38,9 @@ Result<CellRequests> split_stop_selection(const proto::CheckStop& selection,
   for (const std::string& name : selection.names()) {
     const auto has_name = [&](const auto& process) { return process.name() == name; };
     std::set<CellId> cells = list_cells(servers.server_list().servers(), has_name);
+    needs_all_cells |= !cells.empty() && list_server_cells([&](const auto& server) {
+                                           return has_name(server) && is_server_running(server);
+                                         }).empty();
     cells.merge(list_cells(status.processes(), has_name));
     if (cells.empty()) {
       // A controller is listed by its address until it has been heard.

@@ -7,6 +7,8 @@
 namespace buddy {
 namespace {
 
+constexpr Duration kAnswerTimeout = 2s;
+
 const char* get_link_state(const proto::CellSummary& cell) {
   if (cell.is_removed()) return "removed";
   if (!cell.is_reporting()) return "silent";
@@ -55,6 +57,7 @@ class CellRemoveCommand : public AdminCommand {
   }
 
   Result<> execute() override {
+    RETURN_IF_ERROR(check_controllers_stopped());
     proto::AdminRequest request;
     request.mutable_remove_cell()->set_cell(number_);
     RETURN_IF_ERROR(call(request));
@@ -64,6 +67,21 @@ class CellRemoveCommand : public AdminCommand {
                     "the cell's entries, and apply the file.\n",
                     number_);
     return {};
+  }
+
+  // The root's silence proves nothing: a cell that is cut off from it or busy sends no report.
+  Result<> check_controllers_stopped() {
+    if (CellId{number_} == kRootCell) return {};
+    // Every controller answers this, also without a leader, and it vouches for nothing.
+    proto::AdminRequest request;
+    request.mutable_vouch_for_log_members();
+    get_client().select_cell(CellId{number_});
+    const size_t running_count = get_client().call_each_controller(request, kAnswerTimeout).size();
+    get_client().select_cell(std::nullopt);
+    if (running_count == 0) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} controllers of cell {} still run: stop its controllers and servers first",
+                      running_count, number_);
   }
 
   uint32_t number_ = 0;

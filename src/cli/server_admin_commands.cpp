@@ -54,6 +54,7 @@ class ModeCommand : public AdminCommand {
  private:
   void declare_options(OptionList& options) override {
     options.add("NAME", name_, "The server").set_required();
+    declare_cell_option(options, "The server's cell, if several have a record of that name");
     if (mode_ == proto::MODE_DRAINING) {
       options.add_flag("--no-wait", is_wait_skipped_, "Return once the drain has started");
     }

@@ -5,6 +5,7 @@
 
 #include "client/client_timing.h"
 #include "common/log.h"
+#include "rpc/duplicate_name.h"
 
 namespace buddy {
 namespace {
@@ -130,13 +131,16 @@ void CellRoutes::handle_answer(uint64_t number, CellId cell,
                                Result<RouteDirectory::Answer> answer) {
   const auto entry = lookups_.find(number);
   if (entry == lookups_.end()) return;
-  if (auto* route = answer ? std::get_if<proto::Route>(&*answer) : nullptr)
+  Lookup& lookup = entry->second;
+  if (auto* route = answer ? std::get_if<proto::Route>(&*answer) : nullptr) {
+    if (route->has_duplicate_name() && lookup.deciding_cell != cell)
+      return finish_lookup(number, tl::unexpected(make_duplicate_name_error(cell, lookup.name)));
     return finish_lookup(number, std::move(*route));
+  }
   // Several cells have the name, so none of their answers counts.
   if (!answer && answer.error().code == ErrorCode::kAlreadyExists)
     return finish_lookup(number,
                          make_error(ErrorCode::kFailedPrecondition, "{}", answer.error().message));
-  Lookup& lookup = entry->second;
   const Error error =
       answer ? make_unknown_volume_error(lookup.name) : add_cell_to_error(cell, answer.error());
   lookup.errors[cell] = error;

@@ -138,8 +138,10 @@ Result<> AdminService::execute_call(const Call& call) {
     }
     backups_.handle_request(call.connection, request);
   } else {
-    context_.connections.send_message(call.connection, FrameType::kAdminReply,
-                                      queries_.execute(request));
+    proto::AdminReply reply = queries_.execute(request);
+    if (reply.has_volume())
+      reply.set_has_duplicate_name(log_verifier_.may_be_duplicate(reply.volume().name()));
+    context_.connections.send_message(call.connection, FrameType::kAdminReply, reply);
   }
   return {};
 }

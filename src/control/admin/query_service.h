@@ -47,7 +47,7 @@ class QueryService {
     const ReplicatedLog& log;
     const HeartbeatMonitor& monitor;
     DiskPresence& presence;
-    const ProcessRegistry& processes;
+    ProcessRegistry& processes;
     const ConnectionTable& connections;
   };
 

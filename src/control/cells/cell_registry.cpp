@@ -143,6 +143,15 @@ Result<> CellRegistry::check_report(const proto::CellReport& report, const Cell&
                       "restore that cell's backup",
                       report.cell(), report.cluster_id(), record->second.cluster_id);
   }
+  // A server accepts only a log that its store belongs to, and a new one first claims its rack.
+  if (record == state.directory.cells.end() && report.cell() != to_integer(kRootCell) &&
+      report.cell() < state.directory.restored_cell_count && report.root_cluster_id() == 0 &&
+      report.load().server_count() == 0 && report.requested_names().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the backup of cell 0 lacks cell {}, and no server has joined that cell's "
+                      "control log: start its servers, or restore its backup if its log was lost",
+                      report.cell());
+  }
   if (report.epoch() <= cell.last_report.epoch() && !is_bug_seeded("overtaken_report_is_handled")) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a leader of term {} has reported for cell {}",

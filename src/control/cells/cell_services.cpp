@@ -18,7 +18,7 @@ void add_outdated_cell(proto::UpgradeStatus& upgrade, CellId cell) {
 }  // namespace
 
 CellServices::CellServices(LeaderContext& context, const ControllerOptions& options,
-                           const LogVerifier& log_verifier,
+                           LogVerifier& log_verifier,
                            std::function<void(proto::CellReport&)> describe_cell,
                            std::function<ZoneUse()> measure_zone_use)
     : context_(context),

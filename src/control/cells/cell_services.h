@@ -17,8 +17,7 @@ namespace buddy {
 class CellServices {
  public:
   // `describe_cell` adds the load and the upgrade status to a report.
-  CellServices(LeaderContext& context, const ControllerOptions& options,
-               const LogVerifier& log_verifier,
+  CellServices(LeaderContext& context, const ControllerOptions& options, LogVerifier& log_verifier,
                std::function<void(proto::CellReport&)> describe_cell,
                std::function<ZoneUse()> measure_zone_use);
 

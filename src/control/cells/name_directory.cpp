@@ -11,6 +11,8 @@ namespace {
 
 // Keeps an entry far below kMaxLogRecordBytes.
 constexpr size_t kNamesPerEntry = 500;
+// The controllers of a cell repeat these in each report to each other.
+constexpr int kMaxDuplicateNames = 256;
 
 // The changes that one report makes to its cell's entries.
 class NameTransaction {
@@ -112,6 +114,19 @@ void decide_names(const proto::CellReport& report, NameTransaction& transaction,
   }
 }
 
+void list_duplicate_names(const CellDirectory& directory, const NameTransaction& transaction,
+                          proto::CellAnswer& answer) {
+  for (const std::string& name : directory.contested_names) {
+    if (transaction.get_status(name) != NameStatus::kHeld ||
+        transaction.find_rival(name).status != NameStatus::kHeld) {
+      continue;
+    }
+    if (answer.duplicate_names_size() == kMaxDuplicateNames)
+      return answer.set_has_more_duplicate_names(true);
+    answer.add_duplicate_names(name);
+  }
+}
+
 }  // namespace
 
 Result<> check_directory_complete(const CellDirectory& directory) {
@@ -167,6 +182,7 @@ bool NameDirectory::handle_report(const proto::CellReport& report, proto::CellAn
   } else {
     answer.set_undecided_reason(completeness.error().message);
   }
+  list_duplicate_names(directory, transaction, answer);
   const bool has_queued = transaction.queue_changes(context_.queue);
 
   const auto record = directory.cells.find(cell);

@@ -13,7 +13,7 @@ constexpr Duration kRetryInterval = 200ms;
 }  // namespace
 
 RootLink::RootLink(LeaderContext& context, const ControllerOptions& options,
-                   const LogVerifier& log_verifier, std::vector<ReportSource*> sources)
+                   LogVerifier& log_verifier, std::vector<ReportSource*> sources)
     : context_(context),
       log_verifier_(log_verifier),
       sources_(std::move(sources)),
@@ -100,6 +100,7 @@ void RootLink::handle_frame(const Frame& frame) {
   }
   answer_time_ = context_.runtime.get_time();
   has_been_answered_ = true;
+  log_verifier_.record_root_answer(answer);
   // The sources may request a report.
   phase_ = Phase::kAwaitingAppend;
   bool has_queued = context_.state.root_cluster_id == 0;

@@ -15,8 +15,8 @@ namespace buddy {
 // A cell's side of cell_link.h. It reports once a second, and sooner on request.
 class RootLink {
  public:
-  RootLink(LeaderContext& context, const ControllerOptions& options,
-           const LogVerifier& log_verifier, std::vector<ReportSource*> sources);
+  RootLink(LeaderContext& context, const ControllerOptions& options, LogVerifier& log_verifier,
+           std::vector<ReportSource*> sources);
 
   // Sends a report as soon as the rules allow.
   void request_report();
@@ -37,7 +37,7 @@ class RootLink {
   void handle_frame(const Frame& frame);
 
   LeaderContext& context_;
-  const LogVerifier& log_verifier_;
+  LogVerifier& log_verifier_;
   const std::vector<ReportSource*> sources_;
   Phase phase_ = Phase::kIdle;
   // Only the last of these appends ends kAwaitingAppend.

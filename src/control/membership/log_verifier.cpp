@@ -6,8 +6,11 @@
 namespace buddy {
 
 LogVerifier::LogVerifier(const LeaderContext& context, const ServerSessions& sessions,
-                         const ProcessRegistry& processes)
-    : context_(context), sessions_(sessions), processes_(processes) {
+                         ProcessRegistry& processes)
+    : context_(context),
+      sessions_(sessions),
+      processes_(processes),
+      is_cell_trusted_(context.state.is_restore_unconfirmed) {
   for (const Disk* disk : context.state.disks_by_index) update_disk(*disk);
 }
 
@@ -54,10 +57,35 @@ Result<> LogVerifier::check_cell() const {
                       "replaces a lost one, or has been removed; see `buddy status`",
                       state.get_cell());
   }
+  // A cell is removed only while none of its controllers runs, and that ends their verdict.
+  if (state.get_cell() != kRootCell && processes_.find_root_verdict() == nullptr &&
+      !is_cell_trusted_) {
+    return make_error(ErrorCode::kUnavailable,
+                      "cell {0} may have been removed while all its controllers were down, and "
+                      "cell 0 has not answered since: start cell 0, or run `buddy control "
+                      "confirm-names --all --cell {0}` if it was neither removed nor restored",
+                      state.get_cell());
+  }
   return {};
 }
 
+void LogVerifier::record_root_answer(const proto::CellAnswer& answer) {
+  proto::RootVerdict verdict;
+  verdict.set_cluster_id(context_.state.cluster_id);
+  verdict.set_epoch(answer.epoch());
+  *verdict.mutable_duplicate_names() = answer.duplicate_names();
+  verdict.set_has_more_duplicate_names(answer.has_more_duplicate_names());
+  processes_.set_root_verdict(std::move(verdict));
+}
+
+bool LogVerifier::may_be_duplicate(const std::string& name) const {
+  const proto::RootVerdict* verdict = processes_.find_root_verdict();
+  return verdict != nullptr && (verdict->has_more_duplicate_names() ||
+                                std::ranges::binary_search(verdict->duplicate_names(), name));
+}
+
 void LogVerifier::trust_log() {
+  is_cell_trusted_ = true;
   if (check_log()) return;
   log_event(LogLevel::kWarning, "control_log_trusted", "term={}", context_.state.term);
   is_trusted_ = true;

@@ -10,6 +10,7 @@
 
 #include "control/membership/process_registry.h"
 #include "control/membership/server_sessions.h"
+#include "rpc/cells.pb.h"
 
 namespace buddy {
 
@@ -21,7 +22,7 @@ constexpr bool are_disks_sufficient(size_t present_count, size_t disk_count) {
 class LogVerifier {
  public:
   LogVerifier(const LeaderContext& context, const ServerSessions& sessions,
-              const ProcessRegistry& processes);
+              ProcessRegistry& processes);
 
   // Call it after each change of the disk's record, session or reachability.
   void update_disk(const Disk& disk);
@@ -29,12 +30,16 @@ class LogVerifier {
   // Fails with the remedy while too few processes have verified the log.
   Result<> check_log() const;
   // In a cluster of several cells, fails while the log may be an empty replacement of a lost one,
-  // or is that of a removed cell. Its answers would contradict those of the other cells.
+  // or that of a removed cell. Its answers would contradict those of the other cells.
   Result<> check_cell() const;
   // Both checks, for the answers to clients and commands.
   Result<> check_answers() const {
     return check_cell().and_then([this] { return check_log(); });
   }
+  // The root has accepted a report of this cell.
+  void record_root_answer(const proto::CellAnswer& answer);
+  // Whether the root has said that another cell holds `name` too.
+  bool may_be_duplicate(const std::string& name) const;
   // An operator states that the log is current. That holds for the rest of the term.
   void trust_log();
 
@@ -46,11 +51,13 @@ class LogVerifier {
 
   const LeaderContext& context_;
   const ServerSessions& sessions_;
-  const ProcessRegistry& processes_;
+  ProcessRegistry& processes_;
   std::vector<DiskState> disks_;  // By Disk::index.
   size_t disk_count_ = 0;
   size_t verified_count_ = 0;
   bool is_trusted_ = false;
+  // An operator has restored the cell or trusted its log, and so has not removed it.
+  bool is_cell_trusted_;
 };
 
 }  // namespace buddy

@@ -97,8 +97,13 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
   proto::ProcessStatus& process = *report.mutable_process();
   if (process.role() == "controller" && has_right(peer, Right::kActAsController)) {
     const auto entry = controllers_.find(process.address());
-    if (entry != controllers_.end())
-      entry->second = {std::move(process), connection, now, report.seen_position()};
+    if (entry == controllers_.end()) return;
+    entry->second = {std::move(process), connection, now, report.seen_position()};
+    const proto::RootVerdict* known = find_root_verdict();
+    if (report.root_verdict().cluster_id() == log_.get_state().cluster_id &&
+        report.root_verdict().epoch() > (known != nullptr ? known->epoch() : 0)) {
+      set_root_verdict(report.root_verdict());
+    }
     return;
   }
   if (!has_right(peer, Right::kUseAnyVolume) && !is_gateway_key(peer, process.name())) return;
@@ -238,6 +243,12 @@ bool ProcessRegistry::have_all_controllers_verified() const {
     return is_connected(entry.second) && position.term() != 0 &&
            contains_position(log_.get_state(), position);
   });
+}
+
+const proto::RootVerdict* ProcessRegistry::find_root_verdict() const {
+  const proto::RootVerdict& verdict = own_report_.root_verdict();
+  const bool is_valid = verdict.epoch() != 0 && verdict.cluster_id() == log_.get_state().cluster_id;
+  return is_valid ? &verdict : nullptr;
 }
 
 bool ProcessRegistry::has_library_client() const {

@@ -41,6 +41,12 @@ class ProcessRegistry {
   bool has_library_client() const;
   // Whether each other controller is connected, and has reported a position that this log has.
   bool have_all_controllers_verified() const;
+  // The controllers of a cell pass it on to each other, and lose it only if all of them stop. Null
+  // if this one has none for its log.
+  const proto::RootVerdict* find_root_verdict() const;
+  void set_root_verdict(proto::RootVerdict verdict) {
+    *own_report_.mutable_root_verdict() = std::move(verdict);
+  }
 
  private:
   struct Entry {

@@ -184,6 +184,7 @@ void RouteService::answer_lookup(Session& session, const std::string& name) {
   if (const auto snapshot = resolve_snapshot(context_.state, name)) {
     proto::Route& route = *get_outbox(session).add_routes();
     route.set_name(name);
+    route.set_has_duplicate_name(log_verifier_.may_be_duplicate(get_volume_name(name)));
     *route.mutable_snapshot() = *snapshot;
     const Volume& volume = *context_.state.volumes.find(VolumeId{snapshot->volume()});
     for (const proto::VolumeSnapshot& other : volume.get_lineage().snapshots()) {
@@ -318,7 +319,9 @@ void RouteService::add_routes(Session& session, const std::vector<VolumeId>& ids
 void RouteService::add_route(Session& session, const Volume& volume, bool includes_name) {
   proto::Route& route = encode_route(context_.runtime, context_.state, volume, session.addresses,
                                      get_outbox(session));
-  if (includes_name) route.set_name(volume.name);
+  if (!includes_name) return;
+  route.set_name(volume.name);
+  route.set_has_duplicate_name(log_verifier_.may_be_duplicate(volume.name));
 }
 
 void RouteService::add_requested_page(Session& session) {

@@ -62,6 +62,42 @@ TEST_F(CellTest, NameOfARemovedCellIsLocked) {
   EXPECT_FALSE(cells.get_root().get_state().directory.former_clients.contains(key));
 }
 
+TEST_F(CellTest, RemovedCellThatRestartsWithoutTheRootAnswersNoName) {
+  ASSERT_TRUE(create(2, "a"));
+  stop_controllers(2);
+  cells.run_for(6s);
+  proto::AdminRequest removal;
+  removal.mutable_remove_cell()->set_cell(2);
+  ASSERT_TRUE(cells.get_root().execute_request(removal));
+  stop_controllers(0);
+  start_controllers(2);
+  cells.run_for(10s);
+  replace_leader(2);
+  EXPECT_EQ(look_up("a", cells.get_cell(2).get_controller_addresses()), "no answer");
+}
+
+TEST_F(CellTest, CellAnswersWithoutTheRootUnlessAllItsControllersHaveStopped) {
+  SimulatedCluster& cell = cells.get_cell(1);
+  ASSERT_TRUE(create(1, "a"));
+  stop_controllers(0);
+  for (SimulatedController& controller : cell.get_controllers()) {
+    cells.run_for(5s);
+    controller.kill();
+    controller.start();
+  }
+  cells.run_for(5s);
+  EXPECT_EQ(look_up("a", cell.get_controller_addresses()), "route");
+
+  stop_controllers(1);
+  start_controllers(1);
+  cells.run_for(10s);
+  EXPECT_EQ(look_up("a", cell.get_controller_addresses()), "no answer");
+  proto::AdminRequest request;
+  request.mutable_confirm_restore()->mutable_names()->set_is_all(true);
+  ASSERT_TRUE(cell.execute_request(request));
+  EXPECT_EQ(look_up("a", cell.get_controller_addresses()), "route");
+}
+
 TEST_F(CellTest, FailedCreationFreesItsNamesBeforeItsReply) {
   EXPECT_EQ(create(1, "a", 64 * kTiB).error().code, ErrorCode::kNoSpace);
   EXPECT_TRUE(create(2, "a"));
