@@ -1,0 +1,130 @@
+"""Known issues of the gateway's connections, handover permits and the API."""
+
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from api_client import Api
+from gateways import Gateway
+from harness import GATEWAY_NAME, KIB, MIB, connect_uri
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import start_qemu_io, try_write
+from vhost_user import WRITE, FrontEnd, attach_socket
+from virtual_machines import INCOMING, StartError
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster("--servers", 3)
+
+
+@known_bug("the interval between two zero-window probes counts as silence", is_intermittent=True)
+def test_paused_tcp_client_with_unread_replies_keeps_its_attachment(cluster, disk):
+    with Gateway(cluster, transport="tcp") as gateway:
+        uri = gateway.get_uri(gateway.attach_volume())
+        first_client = nbd.NBD()
+        first_client.connect_uri(uri)
+        buffer = nbd.Buffer(8 * MIB)
+        first_client.aio_pread(buffer, 0)
+        # Linux sends zero-window probes after about 7 s and 14 s.
+        time.sleep(8.5)
+        has_second_client_written = try_write(uri, 2)
+    with check_known_bug():
+        assert not has_second_client_written
+
+
+@known_bug("each epoch restarts the timeout of a permit")
+def test_handover_permit_expires_although_the_volume_fails_over(cluster, disk, gateway, start_vm):
+    timeout_seconds = 6
+    with start_qemu_io(gateway.get_qemu_options("disk")) as writer:
+        assert writer.write(1)
+        cluster.run("volume", "allow-handover", "disk", "--timeout", timeout_seconds)
+        time.sleep(timeout_seconds - 1)
+        cluster.kill(disk["primary"])
+        time.sleep(3)
+        assert writer.write(2)
+        try:
+            start_vm(gateway, *INCOMING)
+        except StartError as error:
+            assert "allow-handover" in str(error)
+        with check_known_bug():
+            assert cluster.get_roles("disk") == ["writer"]
+
+
+@known_bug("the connections of a snapshot have no rate window")
+def test_snapshot_reader_of_a_limited_volume_does_not_delay_another(cluster, disk):
+    cluster.run("snapshot", "create", "disk@monday")
+    cluster.run("volume", "limit", "disk", "--bandwidth", "1M")
+    backup, reader = cluster.open_export("disk@monday"), cluster.open_export("disk@monday")
+    buffers = [nbd.Buffer(256 * KIB) for _ in range(24)]
+    for index, buffer in enumerate(buffers):
+        backup.aio_pread(buffer, index * 256 * KIB)
+    time.sleep(0.5)
+    start_time = time.monotonic()
+    reader.pread(4 * KIB, 32 * MIB)
+    with check_known_bug():
+        assert time.monotonic() - start_time < 3
+
+
+@known_bug("the size counts as announced once the destination's QEMU has read it")
+def test_migrated_vhost_user_guest_learns_of_an_earlier_resize(cluster, disk):
+    with FrontEnd(attach_socket(cluster, GATEWAY_NAME)) as source:
+        assert source.get_size() == 64 * MIB
+        assert source.wait_for_result(source.submit(WRITE, 0, bytes(512)))
+        source.stop_queue()
+        cluster.run("volume", "resize", "disk", "--size", "128M")
+        path = attach_socket(cluster, GATEWAY_NAME, "--migrate-from", "vm", name="destination")
+        with FrontEnd(path, is_started=False) as destination:
+            # QEMU reads the configuration at its start, without an interrupt for the guest.
+            assert destination.get_size() == 128 * MIB
+            destination.start_queue()
+            with check_known_bug():
+                assert select.select([destination.channel], [], [], 3)[0]
+
+
+@known_bug("all lookups of a name share the deadline of the first")
+def test_second_lookup_of_a_name_has_its_own_timeout(cluster, disk):
+    timeout_seconds = 6
+    with Gateway(cluster, io_timeout=f"{timeout_seconds}s") as gateway:
+        def measure_open_seconds():
+            start_time = time.monotonic()
+            with pytest.raises(nbd.Error), connect_uri(gateway.get_uri("disk+ro")):
+                pass
+            return time.monotonic() - start_time
+
+        cluster.kill(*cluster.get_processes("controller"))
+        with ThreadPoolExecutor() as executor:
+            first_open = executor.submit(measure_open_seconds)
+            time.sleep(timeout_seconds - 2)
+            second_open_seconds = measure_open_seconds()
+        assert first_open.result() > timeout_seconds - 1
+    with check_known_bug():
+        assert second_open_seconds > timeout_seconds - 1
+
+
+@known_bug("restarted controllers do not know a gateway that is down")
+def test_repeated_attach_at_a_stopped_gateway_is_not_reported_as_absent(cluster):
+    api = Api(cluster)
+    body = {"volume_id": api.create_volume("disk")["id"], "gateway": GATEWAY_NAME}
+    api.call("PUT", "/volumes/disk/attachments/vm", body)
+    cluster.stop(GATEWAY_NAME)
+    for name in cluster.get_processes("controller"):
+        cluster.stop(name)
+        cluster.start(name)
+    response = api.send("PUT", "/volumes/disk/attachments/vm", body)
+    with check_known_bug():
+        assert response.status in (200, 503), response.body
+
+
+@known_bug("the API recognizes an import by its name")
+def test_api_lists_a_volume_with_the_name_of_an_import(cluster):
+    api = Api(cluster)
+    name = f"imported-{int(api.create_volume('disk')['id']) + 1}"
+    response = api.send("PUT", f"/volumes/{name}", {"size_bytes": MIB})
+    assert response.status in (201, 400), response.body
+    (names,) = api.list_names()
+    with check_known_bug():
+        assert (name in names) == (response.status == 201)
