@@ -1,8 +1,9 @@
 """Known issues of the gateway's connections, handover permits and the API."""
 
+import multiprocessing
 import select
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -12,13 +13,30 @@ from gateways import Gateway
 from harness import GATEWAY_NAME, KIB, MIB, connect_uri
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu_io, try_write
-from vhost_user import WRITE, FrontEnd, attach_socket
+from vhost_user import STATUS_IO_ERROR, WRITE, FrontEnd, attach_socket
 from virtual_machines import INCOMING, StartError
 
 
 @pytest.fixture
 def cluster(create_cluster):
     return create_cluster("--servers", 3)
+
+
+def write_sector(socket_path):
+    """Returns the virtio status."""
+    with FrontEnd(socket_path) as front_end:
+        return front_end.wait_for_result(front_end.submit(WRITE, 0, bytes(512)))[0]
+
+
+@known_bug("a vhost-user connection opens its attachment only when a queue starts")
+def test_second_vm_cannot_write_through_the_socket_of_a_paused_vm(cluster, disk):
+    path = attach_socket(cluster, GATEWAY_NAME)
+    with FrontEnd(path, is_started=False) as paused_vm:
+        assert paused_vm.get_size() == 64 * MIB
+        with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
+            status = executor.submit(write_sector, path).result()
+    with check_known_bug():
+        assert status == STATUS_IO_ERROR
 
 
 @known_bug("the interval between two zero-window probes counts as silence", is_intermittent=True)
