@@ -179,13 +179,22 @@ bool Scheduler::needs_checkpoint() const {
          (deleted_blocks > 0 && (is_idle || is_short_of_space)) ||
          (log_blocks > 0 && has_mutations && is_short_of_space) || has_deferred_merges_ ||
          needs_defragmentation_ || !engine_.dropped_runs.empty() ||
-         engine_.stored_format_version < engine_.format_version ||
          engine_.cleaner.is_pass_running() ||
          engine_.cleaner.needs_pass(engine_.log.get_position());
 }
 
 void Scheduler::start_checkpoint_if_needed() {
-  if (!is_checkpoint_running_ && needs_checkpoint()) tasks_.adopt(run_checkpoints());
+  if (is_checkpoint_running_ || is_raising_format_) return;
+  if (engine_.stored_format_version < engine_.format_version) return tasks_.adopt(raise_format());
+  if (needs_checkpoint()) tasks_.adopt(run_checkpoints());
+}
+
+// Unlike a checkpoint, it needs no space.
+Task<> Scheduler::raise_format() {
+  is_raising_format_ = true;
+  co_await engine_.write_superblocks();
+  is_raising_format_ = false;
+  on_progress_();
 }
 
 Task<> Scheduler::run_checkpoints() {

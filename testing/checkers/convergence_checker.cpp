@@ -44,7 +44,9 @@ Result<> check_convergence(Deployment& deployment) {
   }
   for (const SimulatedServer& server : deployment.get_servers()) {
     for (const Store* store : server.list_stores()) {
-      if (store->get_format_version() != storage::get_format_version(state.cluster_version)) {
+      // The new store of a removed server is never admitted, and so never learns the version.
+      if (state.disks.find(store->get_disk_id()) != nullptr &&
+          store->get_format_version() != storage::get_format_version(state.cluster_version)) {
         return make_violation("convergence: {} has store format {} in cluster version {}",
                               server.get_name(), store->get_format_version(),
                               state.cluster_version);
