@@ -5,6 +5,7 @@ import time
 import pytest
 
 from background_commands import wait_for_exit
+from gateways import PID_NAMESPACE_PREFIX
 from guest_disks import VhostUserDisk
 from harness import MIB, SECTOR, wait_until
 from known_bugs import check_known_bug, expensive, known_bug
@@ -32,12 +33,12 @@ def test_guest_of_a_volume_that_was_deleted_while_its_gateway_was_down_gets_an_e
 
 @expensive
 @known_bug("the gateway removes the socket of an ended attachment after a minute")
-def test_fenced_guest_that_reconnects_late_gets_an_error(cluster, gateway):
+def test_invisible_fenced_guest_that_reconnects_late_gets_an_error(cluster, gateway):
     with VhostUserDisk(gateway) as guest:
         assert guest.write(0, SECTOR)
         gateway.kill()
         cluster.run("volume", "detach", "disk", "vm")
-        gateway.start()
+        gateway.start(PID_NAMESPACE_PREFIX)  # It cannot see the guest's process.
         time.sleep(75)
         has_finished = guest.wait_for(guest.start_write(0, SECTOR), STALL_BOUND_SECONDS)
     with check_known_bug():
