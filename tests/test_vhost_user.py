@@ -2,6 +2,7 @@
 
 import os
 import select
+import signal
 import stat
 import struct
 import subprocess
@@ -285,6 +286,40 @@ def test_second_vm_on_a_socket_does_not_take_the_volume(cluster, gateway, scratc
             assert not second.write(0, b"a" * BLOCK)
     with VhostUserDisk(gateway) as third:
         assert third.read(0, BLOCK) == bytes(BLOCK)
+
+
+@shared_cluster
+def test_second_vm_cannot_use_the_socket_of_a_vm_that_has_not_started_its_disk(
+        cluster, gateway, scratch_directory):
+    def try_second_vm():
+        with VhostUserDisk(gateway) as second:
+            return second.write(0, b"a" * BLOCK)
+
+    path = attach_socket(cluster, gateway.name)
+    with start_tool("qemu-system-x86_64", "-accel", "tcg", "-nodefaults", "-display", "none", "-S",
+                    "-qmp", f"unix:{scratch_directory}/qmp,server=on,wait=off",
+                    *get_qemu_arguments(path, 16 * KIB), stderr=subprocess.DEVNULL) as paused:
+        QemuMonitor(scratch_directory / "qmp")
+        assert not try_second_vm()
+        gateway.replace()
+        assert not try_second_vm()
+        with VhostUserDisk(gateway) as second:
+            paused.send_signal(signal.SIGSTOP)  # So the second VM reconnects first.
+            gateway.restart()
+            assert not second.write(0, b"a" * BLOCK)
+        paused.kill()
+        paused.wait()
+    assert try_second_vm()
+
+
+@shared_cluster
+def test_size_is_announced_to_a_guest_from_another_front_end(cluster, gateway):
+    with FrontEnd(attach_socket(cluster, gateway.name), is_started=False) as destination:
+        destination.get_size()  # QEMU reads it at its start, without an interrupt for the guest.
+        for ring in (vhost_user.AVAILABLE_RING, vhost_user.USED_RING):
+            struct.pack_into("H", destination.memory, ring + 2, 5)
+        destination.start_queue()
+        assert select.select([destination.channel], [], [], 10)[0]
 
 
 def test_write_waits_for_space_while_reads_continue(create_mounted_cluster):  # noqa: F811

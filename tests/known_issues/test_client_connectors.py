@@ -1,9 +1,7 @@
 """Known issues of the gateway's connections, handover permits and the API."""
 
-import multiprocessing
-import select
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -13,30 +11,12 @@ from gateways import Gateway
 from harness import GATEWAY_NAME, KIB, MIB, connect_uri
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu_io, try_write
-from vhost_user import STATUS_IO_ERROR, WRITE, FrontEnd, attach_socket
 from virtual_machines import INCOMING, StartError
 
 
 @pytest.fixture
 def cluster(create_cluster):
     return create_cluster("--servers", 3)
-
-
-def write_sector(socket_path):
-    """Returns the virtio status."""
-    with FrontEnd(socket_path) as front_end:
-        return front_end.wait_for_result(front_end.submit(WRITE, 0, bytes(512)))[0]
-
-
-@known_bug("a vhost-user connection opens its attachment only when a queue starts")
-def test_second_vm_cannot_write_through_the_socket_of_a_paused_vm(cluster, disk):
-    path = attach_socket(cluster, GATEWAY_NAME)
-    with FrontEnd(path, is_started=False) as paused_vm:
-        assert paused_vm.get_size() == 64 * MIB
-        with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
-            status = executor.submit(write_sector, path).result()
-    with check_known_bug():
-        assert status == STATUS_IO_ERROR
 
 
 @known_bug("the interval between two zero-window probes counts as silence", is_intermittent=True)
@@ -85,22 +65,6 @@ def test_snapshot_reader_of_a_limited_volume_does_not_delay_another(cluster, dis
     reader.pread(4 * KIB, 32 * MIB)
     with check_known_bug():
         assert time.monotonic() - start_time < 3
-
-
-@known_bug("the size counts as announced once the destination's QEMU has read it")
-def test_migrated_vhost_user_guest_learns_of_an_earlier_resize(cluster, disk):
-    with FrontEnd(attach_socket(cluster, GATEWAY_NAME)) as source:
-        assert source.get_size() == 64 * MIB
-        assert source.wait_for_result(source.submit(WRITE, 0, bytes(512)))
-        source.stop_queue()
-        cluster.run("volume", "resize", "disk", "--size", "128M")
-        path = attach_socket(cluster, GATEWAY_NAME, "--migrate-from", "vm", name="destination")
-        with FrontEnd(path, is_started=False) as destination:
-            # QEMU reads the configuration at its start, without an interrupt for the guest.
-            assert destination.get_size() == 128 * MIB
-            destination.start_queue()
-            with check_known_bug():
-                assert select.select([destination.channel], [], [], 3)[0]
 
 
 @known_bug("all lookups of a name share the deadline of the first")

@@ -27,7 +27,8 @@ struct RecordHeader {
 struct StoredProcess {
   uint32_t boot_hash = 0;
   uint32_t pid_namespace = 0;
-  uint64_t pid = 0;
+  uint32_t pid = 0;
+  uint32_t is_refused = 0;
   uint64_t start_ticks = 0;
 };
 constexpr size_t kRecordTrailerBytes = 2;
@@ -63,8 +64,9 @@ std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context&
     socket->awaited_connection_count_ = static_cast<uint8_t>(record.back());
     bytes = std::as_bytes(std::span(record)).subspan(trailer + 1);
     for (StoredProcess stored; consume_struct(bytes, stored);) {
-      socket->awaited_processes_.insert({stored.boot_hash, stored.pid_namespace,
-                                         static_cast<uint32_t>(stored.pid), stored.start_ticks});
+      const ProcessId process{stored.boot_hash, stored.pid_namespace, stored.pid,
+                              stored.start_ticks};
+      socket->awaited_processes_[process] = stored.is_refused != 0;
     }
   }
   socket->stored_record_ = record;
@@ -232,8 +234,8 @@ void AttachmentSocket::end(const Error& reason) {
 
 void AttachmentSocket::handle_check_timer() {
   awaited_connection_count_ = 0;
-  std::erase_if(awaited_processes_, [this](const ProcessId& process) {
-    return context_.gateway.runtime.get_process_state(process) != ProcessState::kRunning;
+  std::erase_if(awaited_processes_, [this](const auto& entry) {
+    return context_.gateway.runtime.get_process_state(entry.first) != ProcessState::kRunning;
   });
   if (state_ == State::kEnded && awaits_front_end()) check_timer_->start(kCheckInterval);
   update_files();
@@ -288,13 +290,15 @@ std::string AttachmentSocket::encode_record() const {
       std::max({connections_.size(), awaited_connection_count_, awaited_processes_.size()});
   // An earlier release may have stored a record that leaves no room.
   if (count == 0 || record.size() + kRecordTrailerBytes > SlotFile::kMaxRecordBytes) return record;
-  std::set<ProcessId> processes = awaited_processes_;
+  std::map<ProcessId, bool> processes = awaited_processes_;
   for (const auto& connection : connections_) {
-    if (const auto& process = connection->get_process()) processes.insert(*process);
+    if (const auto& process = connection->get_process())
+      processes.emplace(*process, true).first->second &= connection->is_refused();
   }
   record += '\0';
-  for (const auto& [boot_hash, pid_namespace, pid, start_ticks] : processes) {
-    const StoredProcess stored{boot_hash, pid_namespace, pid, start_ticks};
+  for (const auto& [process, is_refused] : processes) {
+    const StoredProcess stored{process.boot_hash, process.pid_namespace, process.pid,
+                               is_refused ? 1U : 0U, process.start_ticks};
     if (record.size() + sizeof(stored) >= SlotFile::kMaxRecordBytes) break;
     record.append(reinterpret_cast<const char*>(&stored), sizeof(stored));
   }
@@ -341,10 +345,33 @@ FrontEndConnection& AttachmentSocket::add_connection(FileDescriptor socket) {
       FrontEndConnection::Handlers{
           .get_disk = [this]() -> const DiskProperties& { return refresh_disk(); },
           .encode_socket_record = [this] { return encode_record(); },
-          .on_identified = [this] { update_files(); },
+          .on_identified = [this, entry] { admit_connection(**entry); },
           .on_finished = [this, entry] { remove_connection(entry); }});
   if (state_ == State::kEnded) (*entry)->refuse_requests(end_reason_);
   return **entry;
+}
+
+bool AttachmentSocket::has_other_front_end(const FrontEndConnection& connection) const {
+  const std::optional<ProcessId>& process = connection.get_process();
+  const auto is_connected_other = [&](const auto& other) {
+    return other.get() != &connection && other->is_admitted() &&
+           (!process || other->get_process() != process);
+  };
+  const auto is_awaited_other = [&](const auto& entry) {
+    const auto& [other, is_refused] = entry;
+    return !is_refused && other != process &&
+           context_.gateway.runtime.get_process_state(other) == ProcessState::kRunning;
+  };
+  return std::ranges::any_of(connections_, is_connected_other) ||
+         std::ranges::any_of(awaited_processes_, is_awaited_other);
+}
+
+void AttachmentSocket::admit_connection(FrontEndConnection& connection) {
+  if (has_other_front_end(connection)) {
+    connection.refuse_requests(
+        {ErrorCode::kAttachedElsewhere, "another VM that still runs uses this socket"});
+  }
+  update_files();
 }
 
 void AttachmentSocket::remove_connection(ConnectionList::iterator connection) {

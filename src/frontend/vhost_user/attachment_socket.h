@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <filesystem>
-#include <set>
+#include <map>
 
 #include "attachment/endpoint.h"
 #include "frontend/vhost_user/front_end_connection.h"
@@ -13,6 +13,9 @@ namespace buddy::vhost_user {
 // The socket of one attachment. The protocol has no export names, so the socket's path stands for
 // the token: it is secret, and no other attachment ever has it. The primary decides who may write,
 // so a socket that outlasts its attachment only refuses.
+//
+// The token gets its process only when a queue starts, but a paused guest's memory already depends
+// on the volume. So the socket also refuses a front end while an earlier one remains.
 //
 // A front end without a connection cannot learn that its attachment has ended, and its requests
 // would wait for ever. So the record lists the connections and lasts as long as they do, and the
@@ -97,6 +100,8 @@ class AttachmentSocket {
   void remove_listener();
   void accept_connections();
   FrontEndConnection& add_connection(FileDescriptor socket);
+  bool has_other_front_end(const FrontEndConnection& connection) const;
+  void admit_connection(FrontEndConnection& connection);
   void remove_connection(ConnectionList::iterator connection);
 
   const Context context_;
@@ -108,8 +113,9 @@ class AttachmentSocket {
   std::string stored_record_;
   // The previous process's connections. 0 once they have returned, or kCheckInterval has passed.
   size_t awaited_connection_count_ = 0;
-  // Their front ends, as far as they were identified. Each is awaited for as long as it runs.
-  std::set<ProcessId> awaited_processes_;
+  // Their front ends, as far as they were identified, and whether each was refused. Each is awaited
+  // for as long as it runs.
+  std::map<ProcessId, bool> awaited_processes_;
   Error end_reason_;  // In kEnded.
   DiskProperties disk_;
   std::shared_ptr<OpenVolume> volume_;  // For the size, from the first check on.

@@ -44,6 +44,11 @@ void FrontEndConnection::refuse_requests(const Error& reason) {
   if (device_ != nullptr) device_->refuse_requests(reason);
 }
 
+bool FrontEndConnection::is_admitted() const {
+  return device_ != nullptr && !is_refused() && socket_ != nullptr &&
+         !has_peer_closed(socket_->get());
+}
+
 // QEMU before 9.1 can lose its handler for connection events. It then connects, but sets up no
 // device. Only its monitor can end that state.
 void FrontEndConnection::handle_tick() {
@@ -210,7 +215,14 @@ FrontEndConnection::Outcome FrontEndConnection::execute_message(Message& message
     case kSetLogBase:
       RETURN_IF_ERROR(setup_->apply_setting(message));
       return make_reply(0);
+    case kSetRingBase:
+      RETURN_IF_ERROR(setup_->apply_setting(message));
+      // The guest comes from another front end, and has not seen the size that this one has read.
+      if (!has_stopped_queue_ && decode_payload<RingState>(message.payload)->value != 0)
+        reported_size_bytes_ = 0;
+      return std::nullopt;
     case kGetRingBase:
+      has_stopped_queue_ = true;
       RETURN_IF_ERROR(begin_draining(message.payload));
       return std::nullopt;
     default:

@@ -26,6 +26,9 @@ class FrontEndConnection final : public TransferableConnection {
   void refuse_requests(const Error& reason);
   // Empty before the first message, and for a front end that the gateway cannot see.
   const std::optional<ProcessId>& get_process() const { return peer_.process; }
+  bool is_refused() const { return device_ != nullptr && device_->is_refused(); }
+  // Whether the front end has sent a message, is not refused, and has not closed.
+  bool is_admitted() const;
   // Call it periodically.
   void handle_tick();
   // Takes no new request, and closes once those in flight have completed.
@@ -73,6 +76,7 @@ class FrontEndConnection final : public TransferableConnection {
   std::optional<Error> refusal_;
   bool is_stopping_ = false;
   bool is_silence_reported_ = false;
+  bool has_stopped_queue_ = false;
 
   GuestMemory memory_;
   std::unique_ptr<BlockDevice> device_;  // From the first message on.
