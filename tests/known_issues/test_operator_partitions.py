@@ -1,0 +1,247 @@
+"""The operator's commands during lasting partial partitions, and a restore after a removal."""
+
+import contextlib
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from control_plane import destroy_control_plane, restore_control_plane
+from etcd_members import MEMBERS, call_member
+from harness import BUDDY, KIB, wait_until
+from known_bugs import check_known_bug, known_bug
+from namespaces import in_private_namespaces, run_tool
+from partitions import get_hosts, start_partitionable_cluster
+from promises.private_network import get_host_prefix
+from timed_export import TimedExport
+
+STALL_BOUND_SECONDS = 5
+OLD_BLOCK = b"1" * 4 * KIB
+NEW_BLOCK = b"2" * 4 * KIB
+
+
+def get_host_set(cluster, *names):
+    processes = cluster.get_processes()
+    return {processes[name]["host"] for name in names}
+
+
+def open_written_export(cluster, name):
+    export = TimedExport(cluster, name, STALL_BOUND_SECONDS)
+    assert export.write_data(0, OLD_BLOCK) == "ok"
+    return export
+
+
+def create_open_volume(cluster):
+    """Returns the export of the new volume "disk", its primary and its buddy."""
+    volume = cluster.create_volume("disk", "4M")
+    return open_written_export(cluster, "disk"), volume["primary"], volume["buddy"]
+
+
+def cut_from_controllers(cluster, network, *names):
+    return network.drop_packets(get_host_set(cluster, *names), get_hosts(cluster, "controller"))
+
+
+def wait_for_server_state(cluster, name, state):
+    wait_until(lambda: cluster.get_servers()[name]["state"] == state, f"{name} is {state}")
+
+
+def stop_if_accepted(cluster, *names):
+    if cluster.run("server-admin", "ok-to-stop", *names, check=False).returncode == 0:
+        cluster.stop(*names)
+
+
+def try_command(cluster, *arguments, timeout_seconds=10):
+    """Returns whether the command succeeds within `timeout_seconds`."""
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        return subprocess.run([BUDDY, *map(str, arguments), "--config", cluster.config],
+                              timeout=timeout_seconds).returncode == 0
+    return False
+
+
+@known_bug("ok-to-stop knows only the leader's own links")
+@pytest.mark.parametrize("unreached_role", ["gateway", "spare"])
+@in_private_namespaces
+def test_volume_serves_after_an_accepted_stop_beside_a_cut_link(create_cluster, unreached_role):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, buddy = create_open_volume(cluster)
+    unreached_hosts = (get_hosts(cluster, "gateway") if unreached_role == "gateway" else
+                       get_hosts(cluster, "server") - get_host_set(cluster, primary, buddy))
+    with network.drop_packets(get_host_set(cluster, buddy), unreached_hosts):
+        time.sleep(3)
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        stop_if_accepted(cluster, primary)
+        outcome = export.write_data(0, NEW_BLOCK)
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("ok-to-stop does not check that the remaining etcd members reach each other",
+           is_intermittent=True)
+@in_private_namespaces
+def test_leader_remains_after_an_accepted_stop_beside_a_cut_link(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    cluster.run("status", "--wait", 60)
+    statuses = {name: call_member(cluster, name, "maintenance/status") for name in MEMBERS}
+    (member,) = (name for name, status in statuses.items()
+                 if status["leader"] == status["header"]["member_id"])
+    controller = member.replace("etcd", "controller")
+    while (leader := cluster.get_status()["control"]["leader"]) != controller:
+        cluster.stop(leader)
+        cluster.get_status()
+        cluster.start(leader)
+        cluster.run("status", "--wait", 60)
+    first_host, second_host = get_hosts(cluster, "etcd") - get_host_set(cluster, member)
+    with network.drop_packets({first_host}, {second_host}):
+        time.sleep(3)
+        stop_if_accepted(cluster, member, controller)
+        has_leader = try_command(cluster, "status")
+    with check_known_bug():
+        assert has_leader
+
+
+@known_bug("ok-to-stop takes a server that reaches no controller for stopped")
+@in_private_namespaces
+def test_unconfirmed_volume_serves_after_an_accepted_stop(create_cluster, scratch_directory):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, _, buddy = create_open_volume(cluster)
+    cluster.run("control", "backup", scratch_directory / "backup")
+    destroy_control_plane(cluster)
+    with cut_from_controllers(cluster, network, buddy):
+        restore_control_plane(cluster, scratch_directory / "backup")
+        wait_for_server_state(cluster, buddy, "disconnected")
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        stop_if_accepted(cluster, buddy)
+        outcome = export.write_data(0, NEW_BLOCK)
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("the restored leader fences a running server whose disk the backup lists as lost")
+def test_reactivated_server_serves_during_a_restore(create_cluster, scratch_directory):
+    cluster = create_cluster("--servers", 3)
+    server = cluster.create_volume("earlier", "4M")["primary"]
+    cluster.run("budget", "set", "--server", 0)
+    cluster.write_volume("earlier", OLD_BLOCK)
+    cluster.run("server-admin", "remove", server)
+    cluster.run("control", "backup", scratch_directory / "backup")
+    cluster.run("server-admin", "activate", server)
+    wait_for_server_state(cluster, server, "up")
+    cluster.run("volume", "create", "disk", "--count", 6, "--size", "4M")
+    name = next(volume["name"] for volume in cluster.run_json("volume", "list")
+                if volume["name"] != "earlier" and server in (volume["primary"], volume["buddy"]))
+    export = open_written_export(cluster, name)
+    destroy_control_plane(cluster)
+    assert export.write_data(0, NEW_BLOCK) == "ok"
+    restore_control_plane(cluster, scratch_directory / "backup")
+    time.sleep(3)  # The servers register again every second.
+    with check_known_bug():
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+
+
+@known_bug("a drain does not check that the writer reaches a new member")
+@in_private_namespaces
+def test_drain_keeps_a_member_that_the_writer_reaches(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, _ = create_open_volume(cluster)
+    other_hosts = get_hosts(cluster, "server") - get_host_set(cluster, primary)
+    with network.drop_packets(get_hosts(cluster, "gateway"), other_hosts):
+        time.sleep(2)
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        try_command(cluster, "server-admin", "drain", primary)
+        outcome = export.write_data(0, NEW_BLOCK)
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("a primary that reaches no controller never learns that its reservation has ended")
+@in_private_namespaces
+def test_refused_deletion_does_not_stall_a_disconnected_primary(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, _ = create_open_volume(cluster)
+    cluster.run("snapshot", "create", "disk@monday")
+    with cut_from_controllers(cluster, network, primary):
+        wait_for_server_state(cluster, primary, "disconnected")
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        assert "has snapshots" in cluster.run_failing("volume", "delete", "disk", "--force")
+        outcome = export.write_data(0, NEW_BLOCK)
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("a primary that reaches no controller gets no request of a rollback or a snapshot")
+@pytest.mark.parametrize("command", ["volume rollback disk@monday", "snapshot create disk@tuesday"],
+                         ids=["rollback", "snapshot"])
+@in_private_namespaces
+def test_lineage_change_finishes_with_a_disconnected_primary(create_cluster, command):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    primary = cluster.create_volume("disk", "4M")["primary"]
+    cluster.run("snapshot", "create", "disk@monday")
+    with cut_from_controllers(cluster, network, primary):
+        wait_for_server_state(cluster, primary, "disconnected")
+        has_succeeded = try_command(cluster, *command.split())
+    with check_known_bug():
+        assert has_succeeded
+
+
+@known_bug("an unstarted volume stays on a primary that reaches no other server")
+@in_private_namespaces
+def test_new_volumes_start_beside_a_server_without_peers(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    isolated_hosts = get_host_set(cluster, "server-1")
+    with network.drop_packets(isolated_hosts, get_hosts(cluster, "server") - isolated_hosts):
+        has_succeeded = try_command(cluster, "volume", "create", "disk", "--count", 12, "--size",
+                                    "4M", timeout_seconds=15)
+        assert len(cluster.run_json("volume", "list")) == 12
+    with check_known_bug():
+        assert has_succeeded
+
+
+@known_bug("a restarted server is not listed as waiting while any server reaches its partner")
+@in_private_namespaces
+def test_vouch_releases_a_member_whose_partner_reaches_only_a_third_server(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    cluster.run("volume", "create", "other", "--count", 6, "--size", "4M")
+    export, primary, buddy = create_open_volume(cluster)
+    with cut_from_controllers(cluster, network, buddy):
+        wait_for_server_state(cluster, buddy, "disconnected")
+        cluster.kill(primary)
+        with network.drop_packets(get_host_set(cluster, buddy), get_host_set(cluster, primary)):
+            cluster.start(primary)
+            wait_for_server_state(cluster, primary, "up")
+            cluster.run("vouch")
+            outcome = export.write_data(0, NEW_BLOCK)
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("a partner's refusal counts only while that partner reaches the leader")
+@in_private_namespaces
+def test_vouch_does_not_replace_a_disconnected_partner_with_a_longer_log(create_cluster,
+                                                                         scratch_directory):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 4)
+    cluster.run("volume", "create", "other", "--count", 24, "--size", "4M")
+    export, primary, buddy = create_open_volume(cluster)
+    pairs = [{volume["primary"], volume["buddy"]} for volume in cluster.run_json("volume", "list")]
+    (absent_server,) = next(pair for pair in pairs
+                            if primary in pair and buddy not in pair) - {primary}
+    process = cluster.get_processes()[primary]
+    data_directory, old_directory = Path(process["data_directory"]), scratch_directory / "old"
+    with cut_from_controllers(cluster, network, buddy):
+        # The leader must not learn a later position of the primary's store.
+        with cut_from_controllers(cluster, network, *set(cluster.get_servers()) - {buddy}):
+            run_tool("cp", "--archive", "--sparse=always", data_directory, old_directory)
+            for _ in range(20):
+                assert export.write_data(0, NEW_BLOCK) == "ok"
+            time.sleep(1)
+            cluster.kill(primary, absent_server)
+            shutil.rmtree(data_directory)
+            old_directory.rename(data_directory)
+            subprocess.run([*get_host_prefix(process["host"]), "ss", "--kill"], capture_output=True)
+        cluster.start(primary)
+        wait_until(lambda: cluster.run_json("vouch", "--dry-run")["disks"], "the primary waits")
+        cluster.run("vouch")
+        data = export.read_data(0, len(NEW_BLOCK))
+    with check_known_bug():
+        assert data in (NEW_BLOCK, "timeout")
