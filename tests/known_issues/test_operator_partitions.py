@@ -1,63 +1,17 @@
 """The operator's commands during lasting partial partitions, and a restore after a removal."""
 
-import contextlib
-import shutil
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from control_plane import destroy_control_plane, restore_control_plane
 from etcd_members import MEMBERS, call_member
-from harness import BUDDY, KIB, wait_until
 from known_bugs import check_known_bug, known_bug
-from namespaces import in_private_namespaces, run_tool
+from namespaces import in_private_namespaces
+from operator_partitions import (NEW_BLOCK, OLD_BLOCK, create_open_volume, cut_from_controllers,
+                                 get_host_set, open_written_export, stop_if_accepted, try_command,
+                                 wait_for_server_state)
 from partitions import get_hosts, start_partitionable_cluster
-from promises.private_network import get_host_prefix
-from timed_export import TimedExport
-
-STALL_BOUND_SECONDS = 5
-OLD_BLOCK = b"1" * 4 * KIB
-NEW_BLOCK = b"2" * 4 * KIB
-
-
-def get_host_set(cluster, *names):
-    processes = cluster.get_processes()
-    return {processes[name]["host"] for name in names}
-
-
-def open_written_export(cluster, name):
-    export = TimedExport(cluster, name, STALL_BOUND_SECONDS)
-    assert export.write_data(0, OLD_BLOCK) == "ok"
-    return export
-
-
-def create_open_volume(cluster):
-    """Returns the export of the new volume "disk", its primary and its buddy."""
-    volume = cluster.create_volume("disk", "4M")
-    return open_written_export(cluster, "disk"), volume["primary"], volume["buddy"]
-
-
-def cut_from_controllers(cluster, network, *names):
-    return network.drop_packets(get_host_set(cluster, *names), get_hosts(cluster, "controller"))
-
-
-def wait_for_server_state(cluster, name, state):
-    wait_until(lambda: cluster.get_servers()[name]["state"] == state, f"{name} is {state}")
-
-
-def stop_if_accepted(cluster, *names):
-    if cluster.run("server-admin", "ok-to-stop", *names, check=False).returncode == 0:
-        cluster.stop(*names)
-
-
-def try_command(cluster, *arguments, timeout_seconds=10):
-    """Returns whether the command succeeds within `timeout_seconds`."""
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        return subprocess.run([BUDDY, *map(str, arguments), "--config", cluster.config],
-                              timeout=timeout_seconds).returncode == 0
-    return False
 
 
 @known_bug("ok-to-stop knows only the leader's own links")
@@ -99,23 +53,6 @@ def test_leader_remains_after_an_accepted_stop_beside_a_cut_link(create_cluster)
         has_leader = try_command(cluster, "status")
     with check_known_bug():
         assert has_leader
-
-
-@known_bug("ok-to-stop takes a server that reaches no controller for stopped")
-@in_private_namespaces
-def test_unconfirmed_volume_serves_after_an_accepted_stop(create_cluster, scratch_directory):
-    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
-    export, _, buddy = create_open_volume(cluster)
-    cluster.run("control", "backup", scratch_directory / "backup")
-    destroy_control_plane(cluster)
-    with cut_from_controllers(cluster, network, buddy):
-        restore_control_plane(cluster, scratch_directory / "backup")
-        wait_for_server_state(cluster, buddy, "disconnected")
-        assert export.write_data(0, NEW_BLOCK) == "ok"
-        stop_if_accepted(cluster, buddy)
-        outcome = export.write_data(0, NEW_BLOCK)
-    with check_known_bug():
-        assert outcome == "ok"
 
 
 @known_bug("the restored leader fences a running server whose disk the backup lists as lost")
@@ -196,52 +133,3 @@ def test_new_volumes_start_beside_a_server_without_peers(create_cluster):
         assert len(cluster.run_json("volume", "list")) == 12
     with check_known_bug():
         assert has_succeeded
-
-
-@known_bug("a restarted server is not listed as waiting while any server reaches its partner")
-@in_private_namespaces
-def test_vouch_releases_a_member_whose_partner_reaches_only_a_third_server(create_cluster):
-    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
-    cluster.run("volume", "create", "other", "--count", 6, "--size", "4M")
-    export, primary, buddy = create_open_volume(cluster)
-    with cut_from_controllers(cluster, network, buddy):
-        wait_for_server_state(cluster, buddy, "disconnected")
-        cluster.kill(primary)
-        with network.drop_packets(get_host_set(cluster, buddy), get_host_set(cluster, primary)):
-            cluster.start(primary)
-            wait_for_server_state(cluster, primary, "up")
-            cluster.run("vouch")
-            outcome = export.write_data(0, NEW_BLOCK)
-    with check_known_bug():
-        assert outcome == "ok"
-
-
-@known_bug("a partner's refusal counts only while that partner reaches the leader")
-@in_private_namespaces
-def test_vouch_does_not_replace_a_disconnected_partner_with_a_longer_log(create_cluster,
-                                                                         scratch_directory):
-    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 4)
-    cluster.run("volume", "create", "other", "--count", 24, "--size", "4M")
-    export, primary, buddy = create_open_volume(cluster)
-    pairs = [{volume["primary"], volume["buddy"]} for volume in cluster.run_json("volume", "list")]
-    (absent_server,) = next(pair for pair in pairs
-                            if primary in pair and buddy not in pair) - {primary}
-    process = cluster.get_processes()[primary]
-    data_directory, old_directory = Path(process["data_directory"]), scratch_directory / "old"
-    with cut_from_controllers(cluster, network, buddy):
-        # The leader must not learn a later position of the primary's store.
-        with cut_from_controllers(cluster, network, *set(cluster.get_servers()) - {buddy}):
-            run_tool("cp", "--archive", "--sparse=always", data_directory, old_directory)
-            for _ in range(20):
-                assert export.write_data(0, NEW_BLOCK) == "ok"
-            time.sleep(1)
-            cluster.kill(primary, absent_server)
-            shutil.rmtree(data_directory)
-            old_directory.rename(data_directory)
-            subprocess.run([*get_host_prefix(process["host"]), "ss", "--kill"], capture_output=True)
-        cluster.start(primary)
-        wait_until(lambda: cluster.run_json("vouch", "--dry-run")["disks"], "the primary waits")
-        cluster.run("vouch")
-        data = export.read_data(0, len(NEW_BLOCK))
-    with check_known_bug():
-        assert data in (NEW_BLOCK, "timeout")

@@ -187,7 +187,7 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
     case proto::AdminRequest::kCheckStop:
       if (leader_ == nullptr) break;
       return check_stop(
-                 leader_->context, get_leaderless_status(),
+                 leader_->context, presence_, get_leaderless_status(),
                  [this](const Volume& volume) { return get_health(volume); }, request.check_stop())
           .map([&](proto::StopVerdict verdict) {
             *reply.mutable_stop_verdict() = std::move(verdict);

@@ -120,7 +120,8 @@ void check_log_verification(const LeaderContext& context, const proto::ClusterSt
 
 class VolumeStopCheck {
  public:
-  VolumeStopCheck(const LeaderContext& context, const NameSet& names) : context_(context) {
+  VolumeStopCheck(const LeaderContext& context, const DiskPresence& presence, const NameSet& names)
+      : context_(context), presence_(presence) {
     for (const Disk* disk : context.state.disks_by_index) {
       const DiskStatus& status = context.monitor.get_status(*disk);
       if (names.contains(disk->server->name)) {
@@ -145,7 +146,7 @@ class VolumeStopCheck {
     if (health.state == proto::VOLUME_UNKNOWN) return health.reason;
     if (health.state == proto::VOLUME_UNAVAILABLE) {
       const bool stops_running_copy = std::ranges::any_of(volume.copies, [&](const Copy& copy) {
-        return is_stopping(copy.disk) && context_.monitor.is_alive(context_.get_disk(copy.disk));
+        return is_stopping(copy.disk) && presence_.is_running(context_.get_disk(copy.disk));
       });
       return stops_running_copy ? "it is unavailable, and may need a copy that would stop" : "";
     }
@@ -178,13 +179,14 @@ class VolumeStopCheck {
   }
 
   const LeaderContext& context_;
+  const DiskPresence& presence_;
   std::set<DiskId> stopping_disks_;
   std::vector<const Disk*> candidates_;
 };
 
 }  // namespace
 
-Result<proto::StopVerdict> check_stop(const LeaderContext& context,
+Result<proto::StopVerdict> check_stop(const LeaderContext& context, const DiskPresence& presence,
                                       const proto::ClusterStatus& status,
                                       const std::function<VolumeHealth(const Volume&)>& get_health,
                                       const proto::CheckStop& request) {
@@ -196,7 +198,7 @@ Result<proto::StopVerdict> check_stop(const LeaderContext& context,
   check_control_role(status, *names, "controller", verdict);
   check_log_verification(context, status, *names, verdict);
 
-  const VolumeStopCheck check(context, *names);
+  const VolumeStopCheck check(context, presence, *names);
   std::map<std::string_view, proto::StopObstacle> obstacles;
   for (const VolumeId id : check.list_affected_volumes()) {
     const Volume& volume = *context.state.volumes.find(id);

@@ -6,13 +6,14 @@
 
 #include <functional>
 
+#include "control/admin/disk_presence.h"
 #include "control/admin/volume_health.h"
 #include "control/leader_context.h"
 
 namespace buddy {
 
 // `status` has the control processes. Fails if the request names something that does not exist.
-Result<proto::StopVerdict> check_stop(const LeaderContext& context,
+Result<proto::StopVerdict> check_stop(const LeaderContext& context, const DiskPresence& presence,
                                       const proto::ClusterStatus& status,
                                       const std::function<VolumeHealth(const Volume&)>& get_health,
                                       const proto::CheckStop& request);

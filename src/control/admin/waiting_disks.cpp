@@ -10,8 +10,11 @@ const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& d
     const Disk& partner = *state.disks.find(volume.get_other_member(id));
     const bool needs_partner =
         (volume.epoch < member.start_epoch && !partner.is_lost) || member.is_truncated(volume);
+    // A disconnected partner cannot propose, and the member would have renewed the pair by itself
+    // if that partner had accepted.
     const bool has_partner =
-        disks.is_running(partner) && !member.may_share_loss(partner, volume) &&
+        disks.get_presence(partner) == Presence::kUp && disks.is_running(partner) &&
+        !member.may_share_loss(partner, volume) &&
         !(member.is_truncated(volume) && partner.find_damage(volume.id) != nullptr);
     if (needs_partner && disks.is_running(member) && !has_partner) return &member;
   }

@@ -184,9 +184,11 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   MemberReport report{.pair = decode_report(request)};
   const Disk& other = context_.get_disk(volume.get_other_member(sender.id));
   // No vouch gives up the writes that a running partner has shown to exist.
-  const bool has_partner_later_log = report.pair.is_log_refused &&
-                                     context_.monitor.is_alive(other) &&
-                                     other.find_damage(volume.id) == nullptr;
+  const bool is_partner_running = context_.monitor.get_status(other).is_reachable
+                                      ? context_.monitor.is_alive(other)
+                                      : report.pair.partner_health != Health::kUnreachable;
+  const bool has_partner_later_log = report.pair.is_log_refused && is_partner_running &&
+                                     !other.is_lost && other.find_damage(volume.id) == nullptr;
   // Only the partner's log tells whether a damaged entry was committed.
   if (sender.is_vouched_for(volume) && !has_partner_later_log &&
       (!report.pair.has_damaged_tail || is_bug_seeded("vouch_covers_damaged_tail")))
