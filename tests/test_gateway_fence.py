@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 from api_client import Api
-from nbd_tools import start_qemu, try_write
+from nbd_tools import get_refusal, start_qemu, try_write
 
 
 @pytest.mark.shared_cluster
@@ -31,6 +31,33 @@ def test_paused_host_cannot_write_after_its_fence(cluster, gateway):
     assert Api(cluster).call("POST", f"/gateways/{gateway.name}/fence")["fenced_volumes"] == []
     assert try_write(gateway.get_uri("disk"), 0x44), "a new process counts as a new client"
     assert "--gateway" in cluster.run_failing("volume", "fence")
+
+
+@pytest.mark.shared_cluster
+def test_misspelled_gateway_is_not_fenced(cluster, gateway):
+    gateway.attach_volume()
+    for command in (["fence"], ["detach", "disk"]):
+        assert gateway.name in cluster.run_failing("volume", *command, "--gateway", "misspelled")
+    assert Api(cluster).send("POST", "/gateways/misspelled/fence").status == 404
+
+
+def test_fence_can_be_repeated_at_a_leader_that_has_never_heard_of_the_gateway(cluster, gateway):
+    gateway.attach_volume()
+    gateway.kill()
+    cluster.run("volume", "fence", "--gateway", gateway.name)
+    cluster.kill(cluster.get_status()["control"]["leader"])
+    cluster.run("volume", "fence", "--gateway", gateway.name)
+
+
+@pytest.mark.shared_cluster
+def test_preemptible_token_does_not_return_to_a_fenced_gateway(cluster, gateway):
+    export_name = gateway.attach_volume("--preempt")
+    assert try_write(cluster.get_uri(export_name), 0x11)
+    cluster.run("volume", "fence", "--gateway", gateway.name)
+    assert "--preempt" in get_refusal(gateway.get_uri(export_name))
+    assert try_write(cluster.get_uri(export_name), 0x12)
+    assert gateway.attach_volume("--preempt") == export_name
+    assert try_write(gateway.get_uri(export_name), 0x13)
 
 
 def test_fence_names_a_volume_without_a_primary(cluster, gateway):

@@ -167,6 +167,8 @@ def test_detach_if_successor_spares_a_destination_that_has_written(cluster, gate
         assert "writer" in cluster.run_failing("volume", "detach", "disk", "new", "--if-successor")
         assert destination.write(0x23)
     get_refusal(gateway.get_uri(source_export))
+    cluster.run("volume", "fence", "--gateway", other_gateway.name)
+    assert "writer" in cluster.run_failing("volume", "detach", "disk", "new", "--if-successor")
 
 
 @shared_cluster

@@ -16,21 +16,34 @@ from former_clients import (
     get_export_name,
     start_former_clients,
 )
+from former_rights import FIRST_NAME, GATEWAY_NAMES
 from gateways import GATEWAY_EXECUTABLE, Gateway
-from harness import BUDDY, REPOSITORY, run_buddy
-from known_bugs import check_known_bug, known_bug
-from nbd_tools import get_refusal, start_qemu, try_write
+from harness import BUDDY, REPOSITORY, run_buddy, wait_until
+from nbd_tools import get_refusal, start_qemu, start_qemu_io, try_write
 from proxies import start_proxy
 from test_format_fixture import start_archived_cluster
 
 FORMER_EXECUTABLE = os.environ.get("BUDDY_FORMER_EXECUTABLE")
+RIGHTS_ARCHIVE = REPOSITORY / "tests/fixtures/upgrade/rights.tar.xz"
 
 
 def list_ending_volumes(gateway):
     """Returns the volumes whose clients will not continue."""
     result = run_buddy("gateway", "--config", gateway.config, "--check-upgrade", check=False)
     assert result.returncode == 1, result
-    return {line.split()[0].partition("+")[0] for line in result.stdout.splitlines()}
+    return {line.split()[0].partition("+")[0] for line in result.stdout.splitlines()
+            if not line.startswith("undecided: ")}
+
+
+def extract_session_files(directory):
+    subprocess.run(["tar", "--extract", "--file", RIGHTS_ARCHIVE, "--directory", directory,
+                    "--wildcards", "host-a.*"], check=True)
+
+
+def start_former_gateway(exit_stack, cluster, name):
+    """Returns a proxy, whose clients are unidentified like those of the archives."""
+    gateway = exit_stack.enter_context(Gateway(cluster, name=name))
+    return exit_stack.enter_context(start_proxy(gateway))
 
 
 def test_stored_sessions_become_attachments_and_markers(create_cluster):
@@ -59,17 +72,86 @@ def test_stored_sessions_become_attachments_and_markers(create_cluster):
             assert try_write(gateway.get_uri(name), 0x33)
 
 
-@known_bug("a converted tag belongs to the first gateway that opens it")
 def test_tagged_guest_continues_after_an_inspection_at_another_gateway(create_cluster):
     cluster, _ = start_archived_cluster(
         create_cluster, REPOSITORY / "tests/fixtures/upgrade/clients.tar.xz")
     export_name = get_export_name("tagged")
     with Gateway(cluster, name="host-a") as gateway, start_proxy(gateway) as proxy:
-        # A refusal of the inspection would also be correct.
-        subprocess.run(["qemu-img", "info", "-f", "raw", cluster.get_uri(export_name)], timeout=60)
-        has_written = try_write(proxy.get_uri(export_name), 0x12)
-    with check_known_bug():
-        assert has_written
+        get_refusal(cluster.get_uri(export_name))
+        assert try_write(proxy.get_uri(export_name), 0x12)
+
+
+def test_client_continues_only_at_the_gateway_of_its_session(create_cluster, exit_stack):
+    cluster, _ = start_archived_cluster(create_cluster, RIGHTS_ARCHIVE)
+    first = start_former_gateway(exit_stack, cluster, GATEWAY_NAMES[0])
+    assert "--replace" in get_refusal(first.get_uri("moved+vm"))
+    second = start_former_gateway(exit_stack, cluster, GATEWAY_NAMES[1])
+    assert try_write(second.get_uri("moved+vm"), 0x12)
+
+    get_refusal(second.get_uri("unmigrated+vm"))
+    assert try_write(first.get_uri("unmigrated+vm"), 0x12)
+
+    with start_qemu_io(second.get_qemu_options(FIRST_NAME), "-r") as reader:
+        assert reader.read() == GUEST_BYTE
+        assert try_write(first.get_uri(FIRST_NAME), 0x12)
+
+
+def test_revocations_and_deleted_clients_outlast_the_upgrade(create_cluster, exit_stack):
+    cluster, _ = start_archived_cluster(create_cluster, RIGHTS_ARCHIVE)
+    first, second = (start_former_gateway(exit_stack, cluster, name) for name in GATEWAY_NAMES)
+    assert not try_write(second.get_uri("revoked+destination"), 0x12)
+    assert try_write(first.get_uri("revoked+source"), 0x12)
+    assert try_write(second.get_uri("permitted+destination"), 0x12)
+    get_refusal(first.get_uri("permitted+source"))
+
+    cluster.create_volume("deleted")
+    for name in ("deleted", "recreated"):
+        assert "locked" in get_refusal(cluster.get_uri(name))
+        cluster.run("volume", "unlock", name, "--force")
+        assert try_write(cluster.get_uri(name), 0x12)
+
+
+def test_fence_covers_guests_that_have_not_reconnected(create_cluster, exit_stack):
+    cluster, _ = start_archived_cluster(create_cluster, RIGHTS_ARCHIVE)
+    assert "gateway is unknown" in cluster.run_failing(
+        "volume", "detach", "unmigrated", "--gateway", GATEWAY_NAMES[0])
+    first, _ = (start_former_gateway(exit_stack, cluster, name) for name in GATEWAY_NAMES)
+    wait_until(lambda: cluster.run("volume", "fence", "--gateway", GATEWAY_NAMES[0],
+                                   check=False).returncode == 0, "the gateway is fenced")
+    get_refusal(first.get_uri("unmigrated+vm"))
+    assert [entry["gateway"] for entry in cluster.get_attachments("moved")] == [GATEWAY_NAMES[1]]
+
+
+def test_former_client_is_refused_by_a_new_cluster(cluster, exit_stack):
+    cluster.create_volume(FIRST_NAME)
+    extract_session_files(cluster.directory)
+    proxy = start_former_gateway(exit_stack, cluster, GATEWAY_NAMES[0])
+    assert "unlock" in get_refusal(proxy.get_uri(FIRST_NAME))
+
+
+def test_gateway_converts_no_file_before_its_admission(create_cluster):
+    cluster = create_cluster("--no-start")
+    gateway = Gateway(cluster, name=GATEWAY_NAMES[0])
+    extract_session_files(cluster.directory)
+    paths = set(cluster.directory.glob("host-a.sock*"))
+    with subprocess.Popen([gateway.executable, "gateway", "--config", gateway.config],
+                          stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if "daemon_started" in line)
+        process.terminate()
+    assert process.returncode == 0 and set(cluster.directory.glob("host-a.sock*")) == paths
+    assert not list(gateway.state_directory.iterdir())
+
+
+def test_check_omits_no_client(create_cluster):
+    cluster = create_cluster("--no-start")
+    gateway = Gateway(cluster, name=GATEWAY_NAMES[0])
+    extract_session_files(cluster.directory)
+    command = ["gateway", "--config", gateway.config, "--check-upgrade"]
+    output = run_buddy(*command, check=False).stdout
+    assert "undecided: moved+vm " in output and "deleted " in output
+    gateway.add_tcp_address()
+    result = run_buddy(*command, check=False)
+    assert result.returncode == 1 and "STATE_DIRECTORY" in result.stderr
 
 
 @pytest.mark.skipif(not FORMER_EXECUTABLE, reason="set BUDDY_FORMER_EXECUTABLE to release 0.3.0")

@@ -189,11 +189,37 @@ Result<Value> AdminClient::call_primary(const std::string& name, Duration timeou
   });
 }
 
+Result<proto::ProcessStatus> AdminClient::find_gateway(const std::string& name) {
+  // A gateway or a leader that has just started needs this long to hear of the other.
+  constexpr Duration kReportTimeout = 2s;
+  constexpr Duration kPollInterval = 50ms;
+  proto::AdminRequest request;
+  request.mutable_find_gateway()->set_name(name);
+  for (Duration waited{};; waited += kPollInterval) {
+    const auto reply = call(request);
+    if (reply || reply.error().code != ErrorCode::kNotFound || waited >= kReportTimeout) {
+      return reply.map([](const proto::AdminReply& found) { return found.gateway(); });
+    }
+    pause(kPollInterval);
+  }
+}
+
+Result<> AdminClient::check_gateway(const std::string& name) {
+  const Result<proto::ProcessStatus> gateway = find_gateway(name);
+  if (gateway) return {};
+  return make_error(gateway.error().code,
+                    "no attachment names gateway {:?}, and that name may be wrong: {}", name,
+                    gateway.error().message);
+}
+
 Result<FenceReport> AdminClient::fence_gateway(const std::string& gateway) {
-  return wait_with_state<FenceReport, std::unique_ptr<GatewayFence>>(
-      [&](auto& fence, auto callback) {
+  auto report =
+      wait_with_state<FenceReport, std::unique_ptr<GatewayFence>>([&](auto& fence, auto callback) {
         fence = std::make_unique<GatewayFence>(admin_.get_cells(), gateway, callback);
       });
+  if (report && report->check_complete(gateway) && !report->is_gateway_named)
+    RETURN_IF_ERROR(check_gateway(gateway));
+  return report;
 }
 
 Result<SnapshotGroup> AdminClient::create_snapshot_group(const std::vector<GroupMember>& members) {

@@ -60,6 +60,10 @@ class AdminClient {
                                                      Duration timeout = kDefaultLeaderTimeout);
   // The report may be incomplete.
   Result<FenceReport> fence_gateway(const std::string& gateway);
+  // An empty name selects the only gateway.
+  Result<proto::ProcessStatus> find_gateway(const std::string& name);
+  // For a detach that has found no attachment there, as it would with a misspelled name.
+  Result<> check_gateway(const std::string& name);
   Result<SnapshotGroup> create_snapshot_group(const std::vector<GroupMember>& members);
   // See Client::request_reconnect.
   Result<> request_reconnect(const std::string& name);

@@ -4,14 +4,11 @@
 
 #include "admin/socket_requests.h"
 #include "attachment/endpoint.h"
+#include "attachment/gateway_access.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
 namespace {
-
-// A gateway or a leader that has just started needs this long to hear of the other.
-constexpr Duration kGatewayReportTimeout = 2s;
-constexpr Duration kGatewayPollInterval = 50ms;
 
 std::string escape_uri_path(std::string_view path) {
   std::string escaped;
@@ -31,18 +28,6 @@ std::string format_uri(const std::string& address, const std::string& export_nam
               : fmt::format("nbd://{}/{}", address, export_name);
 }
 
-Result<proto::ProcessStatus> find_gateway(AdminClient& client, const std::string& name) {
-  proto::AdminRequest request;
-  request.mutable_find_gateway()->set_name(name);
-  for (Duration waited{};; waited += kGatewayPollInterval) {
-    const auto reply = client.call(request);
-    if (reply || reply.error().code != ErrorCode::kNotFound || waited >= kGatewayReportTimeout) {
-      return reply.map([](const proto::AdminReply& found) { return found.gateway(); });
-    }
-    client.pause(kGatewayPollInterval);
-  }
-}
-
 }  // namespace
 
 Result<AttachedExport> attach_volume(AdminClient& client, const std::string& volume_name,
@@ -50,7 +35,7 @@ Result<AttachedExport> attach_volume(AdminClient& client, const std::string& vol
   const Result<proto::VolumeDescription> volume = client.show_volume(volume_name);
   RETURN_IF_ERROR(volume);
   client.expect_volume(VolumeId{volume->id()});
-  const Result<proto::ProcessStatus> gateway = find_gateway(client, request.gateway());
+  const Result<proto::ProcessStatus> gateway = client.find_gateway(request.gateway());
   RETURN_IF_ERROR(gateway);
   request.set_gateway(gateway->name());
   proto::AttachmentChange change;
@@ -73,6 +58,11 @@ Result<proto::AttachmentResult> change_attachments(AdminClient& client,
   const bool may_end_attachment = change.has_detach() || change.has_detach_gateway() ||
                                   !change.attach().replaced_name().empty();
   if (result && may_end_attachment) remove_ended_sockets(client, volume_name);
+  if (result && change.has_detach_gateway()) {
+    const std::string& gateway = change.detach_gateway().gateway();
+    RETURN_IF_ERROR(check_detached_from(result->table(), volume_name, gateway));
+    if (!names_gateway(result->table(), gateway)) RETURN_IF_ERROR(client.check_gateway(gateway));
+  }
   return result;
 }
 

@@ -1,5 +1,6 @@
 #include "admin/gateway_fence.h"
 
+#include "attachment/gateway_access.h"
 #include "common/name_list.h"
 #include "health/stall_bound.h"
 
@@ -102,13 +103,19 @@ void GatewayFence::fence_volume(CellFence& fence, const UnfencedVolume& volume) 
   proto::AttachmentChange inspection;
   inspection.mutable_inspect();
   fence.client->change_attachments(volume.name, inspection, [=, this, &fence](const auto& state) {
-    if (!state || !is_attached_at(state->table(), gateway_))
-      return end_volume(fence, volume, state.map([](const auto&) {}));
+    if (!state) return end_volume(fence, volume, tl::unexpected(state.error()));
+    report_.is_gateway_named |= names_gateway(state->table(), gateway_);
+    if (check_detached_from(state->table(), volume.name, gateway_))
+      return end_volume(fence, volume, {});
+    const bool is_attached = is_attached_at(state->table(), gateway_);
     proto::AttachmentChange change;
     change.mutable_detach_gateway()->set_gateway(gateway_);
     fence.client->change_attachments(volume.name, change, [=, this, &fence](const auto& result) {
-      if (result) report_.fenced_volumes.insert(volume.name);
-      end_volume(fence, {volume.name, true}, result.map([](const auto&) {}));
+      const Result<> outcome = result.and_then([&](const proto::AttachmentResult& changed) {
+        return check_detached_from(changed.table(), volume.name, gateway_);
+      });
+      if (outcome) report_.fenced_volumes.insert(volume.name);
+      end_volume(fence, {volume.name, is_attached && !result}, outcome);
     });
   });
 }

@@ -23,6 +23,7 @@ struct UnfencedVolume {
 struct FenceReport {
   std::set<std::string> fenced_volumes;  // By this call.
   std::vector<UnfencedVolume> remaining_volumes;
+  bool is_gateway_named = false;  // See names_gateway.
   // The cells that may have further volumes, with the reason.
   std::map<CellId, Error> incomplete_cells;
 

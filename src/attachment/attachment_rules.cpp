@@ -1,6 +1,7 @@
 #include "attachment/attachment_rules.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "attachment/change_rules.h"
 #include "attachment/role_transitions.h"
@@ -17,6 +18,12 @@ using Table = proto::AttachmentTable;
 
 // A change that is repeated after this many others is decided again, which is safe.
 constexpr int kRecentChangeCount = 8;
+// It leaves room for every later change.
+constexpr uint64_t kMaxInheritedVersion = UINT64_MAX / 2;
+// The three texts at their limits, and the numbers.
+constexpr size_t kMaxFencedEntryBytes =
+    kMaxAttachmentNameBytes + kMaxGatewayNameBytes + kMaxAttachmentDescriptionBytes + 160;
+static_assert(kMaxAttachmentCount * kMaxFencedEntryBytes < kMaxAdmittedTableBytes);
 
 // Every table that enters the log passes through this.
 Table finish_table(Table table) {
@@ -37,6 +44,7 @@ proto::AttachmentResult make_result(const Table& table, const Result<const Entry
   Table& visible = *result.mutable_table() = table;
   visible.clear_recent_changes();
   visible.clear_ended_names();
+  visible.clear_ended_successors();
   for (Entry& entry : *visible.mutable_attachments()) entry.clear_token();
   if (!outcome) {
     result.set_error_code(to_integer(outcome.error().code));
@@ -107,6 +115,12 @@ ChangeDecision decide_change(const Table& table, const Change& change,
       (encode_table(changed) == encode_table(unchanged) && !change.has_allow_handover())) {
     return {.result = make_result(table, outcome)};
   }
+  if (const size_t size_bytes = changed.ByteSizeLong(); size_bytes > kMaxAdmittedTableBytes) {
+    return {.result = make_result(
+                table, make_error(ErrorCode::kInvalidArgument,
+                                  "the attachments of volume '{}' would have {} bytes, over {}",
+                                  change.volume_name(), size_bytes, kMaxAdmittedTableBytes))};
+  }
   if (change.expected_version() != table.version() && !is_bug_seeded("change_ignores_version")) {
     return {.action = Action::kRepeatWithVersion, .result = make_result(table, nullptr)};
   }
@@ -176,6 +190,11 @@ Table expire_handover(Table table) {
   return finish_table(raise_version(std::move(table)));
 }
 
+Table set_reconnect_size(Table table, uint64_t size_bytes) {
+  table.set_reconnect_size_bytes(size_bytes);
+  return finish_table(raise_version(std::move(table)));
+}
+
 Result<> check_unattached(const Table& table, const LivenessProbe& probe_client) {
   Result<> result;
   for (const Entry& entry : table.attachments()) {
@@ -215,6 +234,27 @@ std::string make_locked_table() {
   Table table;
   table.set_is_locked(true);
   return make_inherited_table(std::move(table));
+}
+
+bool is_inherited_table(const std::string& encoded) {
+  const std::optional<Table> table = decode_table(encoded);
+  if (!table || table->version() > kMaxInheritedVersion) return false;
+  Table expected;
+  expected.set_version(table->version());
+  expected.set_is_locked(table->is_locked());
+  for (const Entry& entry : table->attachments()) {
+    // A later attachment must not get the same generated name.
+    const std::string_view number =
+        std::string_view(entry.name()).substr(entry.name().find(':') + 1);
+    uint64_t version = 0;
+    std::from_chars(number.begin(), number.end(), version);
+    if (entry.role() != Entry::FENCED || version > table->version() ||
+        entry.ByteSizeLong() > kMaxFencedEntryBytes) {
+      return false;
+    }
+    *expected.add_attachments() = entry;
+  }
+  return encode_table(expected) == encoded;
 }
 
 std::string merge_inherited_tables(const std::string& first, const std::string& second) {

@@ -11,6 +11,7 @@
 
 #include "attachment/attachment_table.h"
 #include "common/identifiers.h"
+#include "common/version.h"
 
 namespace buddy {
 
@@ -24,6 +25,7 @@ struct ChangeContext {
   LivenessProbe probe_client;
   // Tokens are secrets, so this must be unpredictable.
   std::function<uint64_t()> generate_random;
+  ClusterVersion cluster_version = kReleaseVersions.max;
 };
 
 struct ChangeDecision {
@@ -43,7 +45,7 @@ struct ChangeDecision {
   proto::AttachmentResult result;
 };
 
-// `change` is a client's input.
+// `change` is a client's input, without unknown fields.
 ChangeDecision decide_change(const proto::AttachmentTable& table,
                              const proto::AttachmentChange& change, const ChangeContext& context);
 
@@ -76,6 +78,9 @@ proto::AttachmentTable admit_first_write(proto::AttachmentTable table, VolumeAcc
 // For a permit whose handover_timeout_seconds have passed.
 proto::AttachmentTable expire_handover(proto::AttachmentTable table);
 
+// For `volume resize --reconnect`.
+proto::AttachmentTable set_reconnect_size(proto::AttachmentTable table, uint64_t size_bytes);
+
 // Whether a deletion or a rollback may proceed without force. Fails with kAttachedElsewhere, or
 // with kUnavailable while a library client may or may not be alive. The message starts with "is
 // attached as", so the caller puts the volume before it.
@@ -90,6 +95,8 @@ proto::AttachmentTable begin_rollback(proto::AttachmentTable table);
 std::string make_inherited_table(proto::AttachmentTable table);
 // The same, if the deleted volume's table is unknown.
 std::string make_locked_table();
+// Whether `encoded`, which a client has sent, can be a result of make_inherited_table.
+bool is_inherited_table(const std::string& encoded);
 // Refuses every client that either inherited table refuses. One of them may be empty.
 std::string merge_inherited_tables(const std::string& first, const std::string& second);
 

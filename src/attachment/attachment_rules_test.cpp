@@ -449,5 +449,56 @@ TEST_F(LibraryAttachmentTest, TakesOnlyAnotherLibrarysPermit) {
   EXPECT_EQ(write(source), kFenced);
 }
 
+TEST_F(TokenTest, DetachOfASuccessorSucceedsOnlyIfThatHasNeverBeenTheWriter) {
+  create_token("name: 'vm'");
+  create_token("name: 'new' source_name: 'vm'");
+  ASSERT_TRUE(detach("new"));
+  EXPECT_TRUE(detach("new", /*requires_successor=*/true));
+  const std::string token = create_token("name: 'new' source_name: 'vm'");
+  ASSERT_EQ(write(open_token(token, make_peer(1))), kAllowed);
+  Change late_detach;
+  late_detach.mutable_detach()->set_name("new");
+  late_detach.mutable_detach()->set_requires_successor(true);
+  late_detach.mutable_detach()->set_creation_version(table.attachments(0).creation_version());
+  ASSERT_TRUE(detach("new"));
+  EXPECT_THAT(get_refusal(detach("new", true)), HasSubstr("may have been the writer"));
+  EXPECT_FALSE(apply(late_detach));
+}
+
+TEST_F(HandoverTest, DetachOfASuccessorCanBeRepeated) {
+  start_writer(1);
+  ASSERT_TRUE(allow_handover());
+  const std::string name = open_destination(2).value().attachment().name();
+  EXPECT_TRUE(detach(name, /*requires_successor=*/true) && detach(name, true));
+  ASSERT_TRUE(report_exit(2));
+  EXPECT_TRUE(detach(name, true));
+}
+
+TEST_F(AttachmentRulesTest, StoredTableLosesItsUnknownFields) {
+  start_writer(1);
+  const std::string encoded = encode_table(table);
+  proto::ProcessIdentity& process = *table.mutable_attachments(0)->mutable_process();
+  process.GetReflection()->MutableUnknownFields(&process)->AddLengthDelimited(
+      99, std::string(16000, 'x'));
+  EXPECT_THAT(get_refusal(attach("name: 'backup' is_read_only: true")), HasSubstr("bytes"));
+  EXPECT_EQ(encode_table(decode_table(encode_table(table)).value()), encoded);
+}
+
+TEST_F(AttachmentRulesTest, InheritedTableFromAClientMustLeaveRoomForEveryChange) {
+  start_writer(1);
+  EXPECT_FALSE(is_inherited_table(encode_table(table)));
+  const std::string inherited = make_inherited_table(table);
+  EXPECT_TRUE(is_inherited_table(inherited) && is_inherited_table(make_locked_table()));
+  EXPECT_TRUE(is_inherited_table(merge_inherited_tables(inherited, make_locked_table())));
+  for (const auto& damage : std::vector<std::function<void()>>{
+           [this] { table.set_version(UINT64_MAX); }, [this] { table.add_ended_names("name"); },
+           [this] { table.mutable_attachments(0)->set_name("process:99"); },
+           [this] { table.mutable_attachments(0)->set_description(std::string(1000, 'x')); }}) {
+    table = decode_table(inherited).value();
+    damage();
+    EXPECT_FALSE(is_inherited_table(encode_table(table)));
+  }
+}
+
 }  // namespace
 }  // namespace buddy

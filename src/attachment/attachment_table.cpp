@@ -64,6 +64,11 @@ bool is_owner(const Entry& attachment) {
   return role == Entry::WRITER || role == Entry::SUCCESSOR || role == Entry::SHARED_WRITER;
 }
 
+bool is_unclaimed(const Entry& attachment) {
+  return attachment.gateway().empty() && attachment.kind() != Entry::LIBRARY &&
+         attachment.creation_version() == 0;
+}
+
 const Entry* find_by_name(const proto::AttachmentTable& table, std::string_view name) {
   return find_entry(table, [name](const Entry& entry) { return entry.name() == name; });
 }
@@ -139,6 +144,7 @@ std::optional<proto::AttachmentTable> decode_table(std::string_view encoded) {
       !validate_table(table)) {
     return std::nullopt;
   }
+  table.DiscardUnknownFields();
   return table;
 }
 

@@ -18,6 +18,8 @@ inline constexpr size_t kMaxAttachmentNameBytes = 64;
 inline constexpr size_t kMaxAttachmentDescriptionBytes = 128;
 inline constexpr size_t kMaxGatewayNameBytes = 255;
 inline constexpr size_t kMaxEncodedTableBytes = 16384;
+// For a table that a request has produced. The rest is for changes that cannot be refused.
+inline constexpr size_t kMaxAdmittedTableBytes = kMaxEncodedTableBytes - 1024;
 
 // What authorizes a read or a write.
 struct VolumeAccess {
@@ -38,6 +40,8 @@ bool may_be_same_process(const proto::ProcessIdentity& left, const proto::Proces
 bool is_bare(const proto::Attachment& attachment);
 // Whether it keeps new clients from writing: a writer, a successor or a shared writer.
 bool is_owner(const proto::Attachment& attachment);
+// Whether the upgrade from 0.3.0 has made it, and has not recorded its client's gateway.
+bool is_unclaimed(const proto::Attachment& attachment);
 
 // These return null if there is none.
 const proto::Attachment* find_by_name(const proto::AttachmentTable& table, std::string_view name);
@@ -54,7 +58,7 @@ Result<> validate_table(const proto::AttachmentTable& table);
 
 // A volume that has never been opened has the empty string.
 std::string encode_table(const proto::AttachmentTable& table);
-// Empty unless `encoded` is a valid table.
+// Empty unless `encoded` is a valid table. Drops the fields that this release does not know.
 std::optional<proto::AttachmentTable> decode_table(std::string_view encoded);
 
 // For example "writer" and "shared-writer".

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attachment/gateway_access.h"
 #include "attachment/role_transitions.h"
 #include "common/seeded_bug.h"
 
@@ -27,6 +28,11 @@ Result<> validate_gateway_name(const std::string& name) {
                     name.size(), kMaxGatewayNameBytes);
 }
 
+Result<> validate_required_gateway(const std::string& name) {
+  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "the gateway's name is empty");
+  return validate_gateway_name(name);
+}
+
 // The comments name the rules of docs/attachments.md.
 class ChangeRules {
  public:
@@ -50,9 +56,24 @@ class ChangeRules {
                         "been detached; get an export with `buddy volume attach {0} --name NAME`",
                         volume_name_);
     }
+    if (is_unclaimed(*entry)) {
+      return refuse(
+          "has the attachment {1} from release 0.3.0, and no session file of gateway {2} proves "
+          "that this is its client; run `buddy volume attach {0} --name NAME --replace {3}`",
+          describe_attachment(*entry), peer.gateway(), entry->name());
+    }
+    if (is_gateway_fenced(*entry, peer.gateway())) {
+      return refuse(
+          "has been detached from gateway {1}; once the former clients there have stopped, repeat "
+          "`buddy volume attach {0} --name {2} --preempt --gateway {1}`",
+          peer.gateway(), entry->name());
+    }
     const bool is_resume = peer.has_process() && is_same_process(entry->process(), peer.process());
-    if (!entry->is_preemptible()) {
-      if (!is_at_gateway(*entry, peer) && !peer.gateway().empty()) {
+    if (entry->is_preemptible()) {
+      if (!peer.gateway().empty()) admit_gateway(*entry, peer.gateway());
+    } else {
+      if (!entry->gateway().empty() && !peer.gateway().empty() &&
+          entry->gateway() != peer.gateway()) {
         return refuse(
             "is not attached at gateway {2}, but as {1}; attach it there with `buddy "
             "volume attach {0} --name NAME --gateway {2}`, and --migrate-from or --replace",
@@ -83,6 +104,10 @@ class ChangeRules {
                         volume_name_);
     }
     if (Entry* own = peer.has_process() ? find_process(peer.process()) : nullptr) {
+      // Release 0.4.0 has converted it without knowing whether its permit was revoked.
+      if (own->role() == Entry::SUCCESSOR && is_unclaimed(*own) && own->former_owner() == 0) {
+        own->set_awaits_writer_end(true);
+      }
       if (own->role() != Entry::FENCED) return start_generation(*own, peer, /*is_resume=*/true);
       return make_error(ErrorCode::kFenced,
                         "this process has lost volume '{0}' to another client or a command; to "
@@ -174,7 +199,8 @@ class ChangeRules {
   Outcome attach(Change::Attach request) {
     RETURN_IF_ERROR(validate_attach(request));
     RETURN_IF_ERROR(clear_ended_references(request));
-    if (const Entry* existing = find_by_name(table_, request.name());
+    if (Entry* existing =
+            find_entry([&](const Entry& other) { return other.name() == request.name(); });
         existing != nullptr && request.replaced_name() != request.name()) {
       return repeat_attach(*existing, request);
     }
@@ -197,6 +223,9 @@ class ChangeRules {
     entry.set_gateway(request.gateway());
     entry.set_is_read_only(request.is_read_only());
     entry.set_is_preemptible(request.is_preemptible());
+    if (request.is_preemptible() && context_.cluster_version >= kVersion8) {
+      begin_known_gateways(entry);
+    }
     while (entry.token().size() < kTokenBytes) {
       const uint64_t random = context_.generate_random();
       entry.mutable_token()->append(reinterpret_cast<const char*>(&random), sizeof(random));
@@ -209,6 +238,15 @@ class ChangeRules {
 
   // B5.
   Outcome detach(const Change::Detach& request) {
+    if (request.requires_successor()) {
+      if (has_ended_as_successor(request)) return nullptr;
+      if (find_by_name(table_, request.name()) == nullptr &&
+          (has_ended(request.name()) || request.has_creation_version())) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "attachment {:?} of volume '{}' has ended, and may have been the writer",
+                          request.name().substr(0, kMaxAttachmentNameBytes), volume_name_);
+      }
+    }
     if (has_ended(request.name())) return nullptr;
     if (request.has_creation_version() &&
         !has_attachment(request.name(), request.creation_version())) {
@@ -230,12 +268,27 @@ class ChangeRules {
 
   // B5.
   Outcome detach_gateway(const Change::DetachGateway& request) {
-    if (request.gateway().empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "the gateway's name is empty");
-    }
+    const std::string& gateway = request.gateway();
+    RETURN_IF_ERROR(validate_required_gateway(gateway));
     for (Entry* entry : select_entries(
-             table_, [&](const Entry& other) { return other.gateway() == request.gateway(); })) {
-      revoke_attachment(table_, *entry);
+             table_, [&](const Entry& other) { return may_be_used_at(other, gateway); })) {
+      if (entry->gateway() == gateway) {
+        table_.set_last_fenced_gateway(gateway);
+        revoke_attachment(table_, *entry);
+      } else if (entry->is_preemptible() && context_.cluster_version >= kVersion8) {
+        fence_gateway(*entry, gateway);
+      }
+    }
+    return nullptr;
+  }
+
+  Outcome claim_former(const Change::ClaimFormer& request) {
+    RETURN_IF_ERROR(validate_required_gateway(request.gateway()));
+    for (Entry& entry : *table_.mutable_attachments()) {
+      if (is_unclaimed(entry) && entry.former_owner() != 0 &&
+          entry.former_owner() == request.former_owner()) {
+        entry.set_gateway(request.gateway());
+      }
     }
     return nullptr;
   }
@@ -269,7 +322,8 @@ class ChangeRules {
   Outcome revoke_handover() {
     revoke_permit(table_);
     for (Entry* successor : select_by_role(table_, Entry::SUCCESSOR)) {
-      successor->set_awaits_writer_end(successor->kind() != Entry::TOKEN);
+      // One from `attach --migrate-from` has used no permit.
+      if (successor->creation_version() == 0) successor->set_awaits_writer_end(true);
     }
     return nullptr;
   }
@@ -316,8 +370,8 @@ class ChangeRules {
     }
     if (earlier.size() != 1 || find_by_role(table_, Entry::SUCCESSOR) != nullptr) return nullptr;
     Entry& entry = *earlier.front();
-    const bool may_resume = entry.kind() == Entry::UNIDENTIFIED && is_at_gateway(entry, peer) &&
-                            entry.role() != Entry::READER;
+    const bool may_resume = entry.kind() == Entry::UNIDENTIFIED &&
+                            entry.gateway() == peer.gateway() && entry.role() != Entry::READER;
     return may_resume ? start_generation(entry, peer, /*is_resume=*/true) : nullptr;
   }
 
@@ -431,7 +485,16 @@ class ChangeRules {
     return entry != nullptr && entry->creation_version() == creation_version;
   }
 
-  Outcome repeat_attach(const Entry& existing, const Change::Attach& request) {
+  bool has_ended_as_successor(const Change::Detach& request) const {
+    if (!request.has_creation_version() && find_unfenced(request.name()) != nullptr) return false;
+    return std::ranges::any_of(table_.ended_successors(), [&](const auto& ended) {
+      return ended.name() == request.name() &&
+             (!request.has_creation_version() ||
+              ended.creation_version() == request.creation_version());
+    });
+  }
+
+  Outcome repeat_attach(Entry& existing, const Change::Attach& request) {
     // A misspelled name must not return the export of the client that it was to replace.
     for (const std::string& name : {request.replaced_name(), request.source_name()}) {
       if (!name.empty() && !has_ended(name)) RETURN_IF_ERROR(get_by_name(name));
@@ -444,6 +507,7 @@ class ChangeRules {
         existing.is_preemptible() == request.is_preemptible() &&
         (existing.role() == Entry::SHARED_WRITER) == request.is_shared() &&
         find_unfenced(request.replaced_name()) == nullptr && is_source_current) {
+      if (existing.is_preemptible()) admit_gateway(existing, request.gateway());
       return &existing;
     }
     return make_error(
@@ -505,11 +569,6 @@ class ChangeRules {
     entry.set_kind(kind);
     entry.set_role(role);
     return &entry;
-  }
-
-  // A converted attachment is at the first gateway that opens it.
-  static bool is_at_gateway(const Entry& entry, const Peer& peer) {
-    return entry.gateway().empty() || entry.gateway() == peer.gateway();
   }
 
   bool may_add_successor() const {
@@ -608,6 +667,8 @@ Outcome apply_change(proto::AttachmentTable& table, const Change& change,
       return rules.revoke_handover();
     case Change::kUnlock:
       return rules.unlock();
+    case Change::kClaimFormer:
+      return rules.claim_former(change.claim_former());
     case Change::KIND_NOT_SET:
       break;
   }

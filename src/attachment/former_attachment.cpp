@@ -17,6 +17,13 @@ using Entry = proto::Attachment;
 enum class KeyKind : uint64_t { kProcess = 1, kTag, kAnonymous };
 constexpr int kKeyKindShift = 62;
 
+// Each writer advances the owner numbers by less than this, and each permit to a multiple of it.
+constexpr uint64_t kOwnerStride = uint64_t{1} << 28;
+constexpr uint64_t kPermitStride = 2 * kOwnerStride;
+constexpr uint64_t kMaxStrideCount = 10'000'000;
+
+enum class Reading { kOfRelease040, kWhole };
+
 enum class RecordState : uint16_t { kSeparator = 0, kOpen = 1, kRevoked = 3 };
 
 // One NBD session in store format 4. The upper halves of evicted sessions' keys follow a separator.
@@ -44,7 +51,15 @@ struct StoredRecord {
 static_assert(sizeof(StoredRecord) == 88);
 
 // A client with several sessions has the first of theirs.
-enum class Standing { kLastWriter, kFenced, kDestination, kUnwritten, kStale, kReadOnly };
+enum class Standing {
+  kLastWriter,
+  kFenced,
+  kDestination,
+  kRevokedDestination,
+  kUnwritten,
+  kStale,
+  kReadOnly
+};
 
 struct FormerClient {
   StoredRecord record;
@@ -58,14 +73,24 @@ Entry::Kind get_kind(const StoredRecord& record) {
   return kind == KeyKind::kProcess && record.pid != 0 ? Entry::PROCESS : Entry::UNIDENTIFIED;
 }
 
-Standing get_standing(const StoredRecord& record, const FormerAttachment& former) {
+bool has_permit(const StoredRecord& record, const FormerAttachment& former) {
+  return former.last_owner > former.owner && former.last_owner % kOwnerStride == 0 &&
+         record.owner_limit % kOwnerStride == 0 &&
+         former.last_owner - record.owner_limit < former.permit_count * kPermitStride;
+}
+
+Standing get_standing(const StoredRecord& record, const FormerAttachment& former, Reading reading) {
   if (record.is_read_only != 0) return Standing::kReadOnly;
   if (record.state == RecordState::kRevoked) return Standing::kFenced;
   if (record.owner == former.owner) return Standing::kLastWriter;
   if (former.owner >= record.owner_limit) {
     return record.has_written != 0 ? Standing::kFenced : Standing::kStale;
   }
-  if (record.sequence == UINT64_MAX) return Standing::kDestination;
+  if (record.sequence == UINT64_MAX) {
+    return reading == Reading::kOfRelease040 || has_permit(record, former)
+               ? Standing::kDestination
+               : Standing::kRevokedDestination;
+  }
   // Otherwise only the blocks' versions could tell whether the holder has written since the open.
   return record.generation == former.generation ? Standing::kUnwritten : Standing::kStale;
 }
@@ -76,13 +101,14 @@ std::string make_key_token(uint64_t key) {
 }
 
 // Leaves the evicted keys in `bytes`. The result is ordered by standing.
-std::vector<FormerClient> decode_clients(ByteSpan& bytes, const FormerAttachment& former) {
+std::vector<FormerClient> decode_clients(ByteSpan& bytes, const FormerAttachment& former,
+                                         Reading reading) {
   std::map<std::tuple<Entry::Kind, uint64_t, uint64_t, uint64_t, uint64_t>, FormerClient>
       by_identity;
   for (StoredRecord record;
        consume_struct(bytes, record) && record.state != RecordState::kSeparator;) {
     const Entry::Kind kind = get_kind(record);
-    const Standing standing = get_standing(record, former);
+    const Standing standing = get_standing(record, former, reading);
     // Without an owner_limit the export was read-only, so its process has nothing to write.
     if (standing == Standing::kReadOnly && (kind != Entry::PROCESS || record.owner_limit == 0))
       continue;
@@ -104,14 +130,6 @@ std::vector<FormerClient> decode_clients(ByteSpan& bytes, const FormerAttachment
   return clients;
 }
 
-bool has_untagged_key(ByteSpan evicted_keys) {
-  for (uint32_t half = 0; consume_struct(evicted_keys, half);) {
-    if (half != 0 && static_cast<KeyKind>(half >> (kKeyKindShift - 32)) != KeyKind::kTag)
-      return true;
-  }
-  return false;
-}
-
 // `table` has the clients of the earlier standings.
 Entry::Role select_role(const FormerClient& client, const proto::AttachmentTable& table,
                         bool has_holder) {
@@ -128,6 +146,7 @@ Entry::Role select_role(const FormerClient& client, const proto::AttachmentTable
     case Standing::kFenced:
       return Entry::FENCED;
     case Standing::kDestination:
+    case Standing::kRevokedDestination:
       if (!has_writer) return Entry::CANDIDATE;
       return find_by_role(table, Entry::SUCCESSOR) == nullptr ? Entry::SUCCESSOR : Entry::READER;
     case Standing::kUnwritten:
@@ -137,11 +156,16 @@ Entry::Role select_role(const FormerClient& client, const proto::AttachmentTable
   }
 }
 
-void add_client(proto::AttachmentTable& table, const StoredRecord& record, Entry::Role role) {
+void add_client(proto::AttachmentTable& table, const FormerClient& client, Entry::Role role,
+                Reading reading) {
+  const StoredRecord& record = client.record;
   table.set_version(table.version() + 1);
   Entry& entry = *table.add_attachments();
   entry.set_kind(get_kind(record));
   entry.set_role(role);
+  entry.set_awaits_writer_end(role == Entry::SUCCESSOR &&
+                              client.standing == Standing::kRevokedDestination);
+  if (reading == Reading::kWhole) entry.set_former_owner(record.owner);
   const bool is_tag = entry.kind() == Entry::TOKEN;
   entry.set_name(
       fmt::format("{}:{}", is_tag ? "tag" : get_kind_name(entry.kind()), table.version()));
@@ -155,22 +179,24 @@ void add_client(proto::AttachmentTable& table, const StoredRecord& record, Entry
   entry.set_description(fmt::format("pid {}", record.pid));
 }
 
-}  // namespace
-
-proto::AttachmentTable convert_former_attachment(const FormerAttachment& former) {
+proto::AttachmentTable read_records(const FormerAttachment& former, Reading reading) {
   ByteSpan bytes = std::as_bytes(std::span(former.client_records));
-  const std::vector<FormerClient> clients = decode_clients(bytes, former);
+  const std::vector<FormerClient> clients = decode_clients(bytes, former, reading);
   proto::AttachmentTable table;
-  table.set_is_locked(has_untagged_key(bytes));
+  table.set_former_owner(former.owner);
+  table.set_is_locked(
+      has_untagged_key({reinterpret_cast<const char*>(bytes.data()), bytes.size()}));
   for (const FormerClient& client : clients) {
     const Entry::Kind kind = get_kind(client.record);
     const Entry::Role role = select_role(client, table, to_integer(former.client) % 2 == 1);
-    const bool may_continue =
-        kind == Entry::PROCESS ||
-        (client.session_count == 1 && (role == Entry::WRITER || role == Entry::CANDIDATE ||
-                                       (role == Entry::SUCCESSOR && kind == Entry::TOKEN)));
+    // A tag's former_owner excludes its other sessions, which are at other gateways.
+    const bool is_distinct =
+        client.session_count == 1 || (kind == Entry::TOKEN && reading == Reading::kWhole);
+    const bool may_continue = kind == Entry::PROCESS ||
+                              (is_distinct && (role == Entry::WRITER || role == Entry::CANDIDATE ||
+                                               (role == Entry::SUCCESSOR && kind == Entry::TOKEN)));
     if (may_continue && table.attachments_size() < kMaxAttachmentCount) {
-      add_client(table, client.record, role);
+      add_client(table, client, role, reading);
     } else if (kind != Entry::TOKEN && client.standing != Standing::kReadOnly) {
       // It would otherwise count as a new client. An unknown tag is always refused.
       table.set_is_locked(true);
@@ -178,6 +204,41 @@ proto::AttachmentTable convert_former_attachment(const FormerAttachment& former)
   }
   CHECK(validate_table(table).has_value());
   return table;
+}
+
+}  // namespace
+
+proto::AttachmentTable convert_former_attachment(const FormerAttachment& former) {
+  proto::AttachmentTable table = read_records(former, Reading::kOfRelease040);
+  proto::AttachmentTable corrected = read_records(former, Reading::kWhole);
+  if (corrected.attachments().empty()) return table;
+  corrected.set_version(std::max(table.version(), corrected.version()) + 1);
+  table.mutable_correction()->set_base_version(table.version());
+  *table.mutable_correction()->mutable_table() = std::move(corrected);
+  return table;
+}
+
+proto::AttachmentTable apply_correction(proto::AttachmentTable table) {
+  CHECK(table.has_correction());
+  if (table.correction().base_version() == table.version()) return table.correction().table();
+  // A primary of release 0.4.0 has changed the table.
+  table.clear_correction();
+  table.set_version(table.version() + 1);
+  return table;
+}
+
+bool are_owners_of_one_volume(uint64_t left, uint64_t right) {
+  return left != 0 && right != 0 &&
+         (std::max(left, right) - std::min(left, right)) / kOwnerStride < kMaxStrideCount;
+}
+
+bool has_untagged_key(std::string_view keys) {
+  ByteSpan bytes = std::as_bytes(std::span(keys));
+  for (uint32_t half = 0; consume_struct(bytes, half);) {
+    if (half != 0 && static_cast<KeyKind>(half >> (kKeyKindShift - 32)) != KeyKind::kTag)
+      return true;
+  }
+  return false;
 }
 
 std::string make_former_tag_token(std::string_view tag) {

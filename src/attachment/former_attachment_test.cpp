@@ -28,7 +28,8 @@ constexpr Session kEarlierWriter{{4000, 3001, 1, 5}, 1};
 constexpr Session kEarlierReader{{4500, 4001, 3, 10}};
 constexpr Session kUnwritten{{6000, kOwner + 1, kGeneration, 20}};
 constexpr Session kOpenedBesideHolder{{6001, kOwner + 1, UINT64_MAX, 20}};
-constexpr Session kStandby{{9000, 8192, UINT64_MAX, UINT64_MAX}};
+constexpr uint64_t kPermit = uint64_t{1} << 29;
+constexpr Session kStandby{{kPermit + 9, kPermit, UINT64_MAX, UINT64_MAX}};
 
 class FormerAttachmentTest : public testing::Test, public TableFixture {
  protected:
@@ -53,18 +54,110 @@ class FormerAttachmentTest : public testing::Test, public TableFixture {
     words[22] = key >> 32;
     former_.client_records.append(reinterpret_cast<const char*>(words.data()), sizeof(words));
   }
-  void convert() { table = convert_former_attachment(former_); }
+  // The gateway "a" has every session.
+  void convert() {
+    convert_unclaimed();
+    const proto::AttachmentTable unclaimed = table;
+    for (const auto& entry : unclaimed.attachments()) claim(entry.former_owner(), "a");
+  }
+  void convert_unclaimed() {
+    table = convert_former_attachment(former_);
+    if (table.has_correction()) table = apply_correction(table);
+  }
+  void convert_with_release_040() {
+    table = convert_former_attachment(former_);
+    table.clear_correction();
+    table.clear_former_owner();
+  }
+  void claim(uint64_t former_owner, const std::string& gateway) {
+    Change change;
+    change.mutable_claim_former()->set_former_owner(former_owner);
+    change.mutable_claim_former()->set_gateway(gateway);
+    EXPECT_TRUE(apply(change));
+  }
   Outcome open_process(uint32_t pid) { return open_name(make_peer(pid)); }
-  Outcome open_tag(const std::string& tag) {
-    return open_token(make_former_tag_token(tag), make_peer(0));
+  Outcome open_tag(const std::string& tag, const std::string& gateway = "a") {
+    return open_token(make_former_tag_token(tag), make_peer(0, gateway));
   }
 
-  FormerAttachment former_{kGeneration, ClientId{33}, kOwner};
+  FormerAttachment former_{kGeneration, ClientId{33}, kOwner, {}, kPermit, 1};
 };
 
-TEST_F(FormerAttachmentTest, HolderWithoutARecordLeavesAnEmptyTable) {
-  convert();
+TEST_F(FormerAttachmentTest, HolderWithoutARecordLeavesNoAttachment) {
+  convert_with_release_040();
   EXPECT_EQ(encode_table(table), "");
+}
+
+TEST_F(FormerAttachmentTest, MembersOfBothReleasesStartWithTheSameAttachments) {
+  former_.permit_count = 0;
+  add_tag(kHolder, "twice");
+  add_tag(kUnwritten, "twice");
+  add_process(kEarlierWriter, 1);
+  add_process(kStandby, 2);
+  convert_with_release_040();
+  EXPECT_EQ(table.ShortDebugString(),
+            "version: 2 attachments { name: \"process:1\" kind: PROCESS role: FENCED process { "
+            "pid: 1 } description: \"pid 1\" } attachments { name: \"process:2\" kind: PROCESS "
+            "role: CANDIDATE process { pid: 2 } description: \"pid 2\" }");
+}
+
+TEST_F(FormerAttachmentTest, CorrectionIsVoidAfterAChangeByRelease040) {
+  add_tag(kHolder, "vm");
+  table = convert_former_attachment(former_);
+  ASSERT_TRUE(detach("tag:1"));
+  table = apply_correction(table);
+  EXPECT_TRUE(table.attachments().empty() && !table.has_correction());
+}
+
+TEST_F(FormerAttachmentTest, DestinationWithARevokedPermitWritesOnlyAfterItsSource) {
+  former_.last_owner = 2 * kPermit + 1;
+  former_.permit_count = 0;
+  add_process(kHolder, 1);
+  add_process(kStandby, 2);
+  convert();
+  const Outcome destination = open_process(2);
+  EXPECT_EQ(write(destination), kReadOnly);
+  EXPECT_EQ(write(open_process(1)), kAllowed);
+  ASSERT_TRUE(report_exit(1));
+  EXPECT_EQ(write(destination), kAllowed);
+}
+
+TEST_F(FormerAttachmentTest, LaterPermitDoesNotRenewARevokedOne) {
+  former_.last_owner = 3 * kPermit;
+  add_tag(kHolder, "source");
+  add_tag(kStandby, "destination");
+  convert();
+  EXPECT_EQ(write(open_tag("destination")), kReadOnly);
+}
+
+TEST_F(FormerAttachmentTest, OnlyTheOwnerNumberClaimsAnAttachment) {
+  add_tag(kHolder, "vm");
+  convert_unclaimed();
+  claim(kOwner - 1, "a");
+  EXPECT_FALSE(open_tag("vm"));
+  claim(kOwner, "b");
+  claim(kOwner, "a");
+  EXPECT_FALSE(open_tag("vm"));
+  EXPECT_EQ(write(open_tag("vm", "b")), kAllowed);
+}
+
+TEST_F(FormerAttachmentTest, TableOfRelease040AdmitsOnlyWhatAProcessIdentityProves) {
+  add_tag(kHolder, "vm");
+  add_process(kStandby, 2);
+  convert_with_release_040();
+  claim(0, "a");
+  EXPECT_FALSE(open_tag("vm"));
+  EXPECT_EQ(write(open_process(2)), kReadOnly);
+
+  former_.client_records.clear();
+  add_record(kHolder, kAnonymousKey);
+  convert_with_release_040();
+  EXPECT_EQ(write(open_process(0)), kReadOnly);
+
+  former_.client_records.clear();
+  add_process(kHolder, 1);
+  convert_with_release_040();
+  EXPECT_EQ(write(open_process(1)), kAllowed);
 }
 
 TEST_F(FormerAttachmentTest, ProcessesKeepTheirRights) {
@@ -90,15 +183,17 @@ TEST_F(FormerAttachmentTest, ProcessWritesFirstOnlyIfNoWriteCanHaveFollowedItsOp
   EXPECT_EQ(write(open_process(2)), kAllowed);
 }
 
-TEST_F(FormerAttachmentTest, TagContinuesOnlyWithOneCurrentSession) {
+TEST_F(FormerAttachmentTest, TagContinuesOnlyWithACurrentSession) {
   add_tag(kHolder, "vm");
   add_tag(kEarlierWriter, "old");
-  add_tag(kStandby, "twice");
-  add_tag(kUnwritten, "twice");
+  add_tag(kStandby, "vm");
+  add_tag(kUnwritten, "unwritten");
   convert();
+  claim(kStandby.claim[0], "b");
+  EXPECT_FALSE(open_tag("vm", "b"));
   EXPECT_EQ(write(open_tag("vm")), kAllowed);
   EXPECT_EQ(write(open_tag("vm")), kAllowed);
-  for (const std::string tag : {"old", "twice", "new"}) EXPECT_FALSE(open_tag(tag)) << tag;
+  for (const std::string tag : {"old", "unwritten", "new"}) EXPECT_FALSE(open_tag(tag)) << tag;
   EXPECT_FALSE(table.is_locked());
 }
 

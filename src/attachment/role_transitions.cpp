@@ -9,7 +9,25 @@ namespace buddy {
 
 using Entry = proto::Attachment;
 
+namespace {
+
 constexpr int kEndedNameCount = 4;
+
+// `entry` is about to lose its role.
+void record_last_role(proto::AttachmentTable& table, const Entry& entry) {
+  if (entry.role() == Entry::FENCED) return;
+  auto& successors = *table.mutable_ended_successors();
+  const auto earlier =
+      std::ranges::find(successors, entry.name(), &proto::AttachmentTable::EndedSuccessor::name);
+  if (earlier != successors.end()) successors.erase(earlier);
+  if (entry.role() != Entry::SUCCESSOR) return;
+  if (successors.size() == kEndedNameCount) successors.erase(successors.begin());
+  proto::AttachmentTable::EndedSuccessor& ended = *successors.Add();
+  ended.set_name(entry.name());
+  ended.set_creation_version(entry.creation_version());
+}
+
+}  // namespace
 
 void assign_writer(proto::AttachmentTable& table, Entry& entry, Entry::Role role) {
   CHECK(role == Entry::WRITER || role == Entry::SHARED_WRITER);
@@ -31,6 +49,7 @@ void end_attachment(proto::AttachmentTable& table, const Entry& entry) {
   const auto found =
       std::ranges::find_if(entries, [&](const Entry& other) { return &other == &entry; });
   CHECK(found != entries.end());
+  record_last_role(table, entry);
   auto& names = *table.mutable_ended_names();
   if (names.size() == kEndedNameCount) names.erase(names.begin());
   *names.Add() = entry.name();
@@ -39,6 +58,7 @@ void end_attachment(proto::AttachmentTable& table, const Entry& entry) {
 
 void revoke_attachment(proto::AttachmentTable& table, Entry& entry) {
   if (entry.kind() == Entry::PROCESS && !is_bug_seeded("revoked_process_is_forgotten")) {
+    record_last_role(table, entry);
     return entry.set_role(Entry::FENCED);
   }
   // A token or a library's attachment needs no record, because nobody can open it again.

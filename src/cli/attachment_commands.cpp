@@ -193,7 +193,8 @@ class AllowHandoverCommand : public AttachmentCommand {
     if (is_revoked_) {
       change.mutable_revoke_handover();
       return change_and_print(
-          change, fmt::format("No destination may take {} from its writer.", volume_name_));
+          change,
+          fmt::format("No destination may take {} from its writer with a permit.", volume_name_));
     }
     const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(timeout_.value_or(0s)).count();
     change.mutable_allow_handover()->set_timeout_seconds(std::min<int64_t>(seconds, UINT32_MAX));

@@ -41,17 +41,21 @@ class GatewayCommand : public Command {
       if (is_detaching_) RETURN_IF_ERROR(detach_when_ready());
       return run_gateway(*config, is_replacement_);
     }
-    const auto losses = list_upgrade_losses(config->options);
-    RETURN_IF_ERROR(losses);
-    for (const std::string& line : *losses) fmt::print("{}\n", line);
-    if (losses->empty()) {
-      fmt::print("The session files have no client that the upgrade will refuse.\n");
+    const Result<UpgradeForecast> forecast = forecast_upgrade(*config);
+    RETURN_IF_ERROR(forecast);
+    for (const std::string& line : forecast->refused_clients) fmt::print("{}\n", line);
+    for (const std::string& line : forecast->undecided_clients) {
+      fmt::print("undecided: {}\n", line);
+    }
+    if (forecast->refused_clients.empty()) {
+      fmt::print("The session files show no refusal, and cannot decide about {} clients.\n",
+                 forecast->undecided_clients.size());
       return {};
     }
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} clients will not continue; stop them, and after the upgrade start them "
                       "with the URI of `buddy volume attach`",
-                      losses->size());
+                      forecast->refused_clients.size());
   }
 
   bool is_replacement_ = false;

@@ -318,8 +318,9 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
 
 Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   const auto read_keys = [&path](ConfigTable& root, ConfigTable& table, GatewayConfig& config) {
+    config.default_state_directory = get_default_state_directory(path, config.options);
     if (config.options.state_directory.empty()) {
-      config.options.state_directory = get_default_state_directory(path, config.options);
+      config.options.state_directory = config.default_state_directory;
     }
     table.read_address("metrics_address", config.metrics_address);
     const ClientConfig cluster = read_client_config(root, std::nullopt);

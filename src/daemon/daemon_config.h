@@ -53,6 +53,8 @@ struct ControllerConfig : DaemonConfig {
 
 struct GatewayConfig : DaemonConfig {
   GatewayOptions options;
+  // What options.state_directory is without that key.
+  std::string default_state_directory;
 };
 
 struct EtcdConfig : DaemonConfig {

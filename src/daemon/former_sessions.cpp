@@ -95,9 +95,11 @@ FormerSession decode_session(const StoredSession& stored) {
           .tag_process =
               stored.tag[0] != 0 && is_direct(stored) ? decode_process(stored) : std::nullopt,
           .volume = stored.volume,
-          .snapshot_sequence = is_snapshot_path(path) ? stored.owner : 0,
+          .owner = stored.owner,
           .role = stored.role,
-          .is_recorded = stored.recorded_state != 0,
+          // Release 0.3.0 stored a new session's recorded_state only with a later change.
+          .is_recorded = stored.recorded_state != 0 ||
+                         (stored.version == kLastVersion && stored.role == Role::kUnwritten),
           .is_abandoned = stored.is_abandoned != 0,
           .is_ended = stored.is_ended != 0};
 }
@@ -106,24 +108,29 @@ FormerSession decode_session(const StoredSession& stored) {
 
 bool FormerSession::must_be_refused() const {
   if (is_ended || role == Role::kReader || is_snapshot_path(path)) return false;
-  // A process with a tag has passed that tag on to another. An abandoned session may be that of an
-  // earlier cluster, which a converted marker cannot tell from this one.
+  // A process with a tag has passed that tag on to another.
   return !is_recorded || role == Role::kRevoked || is_abandoned || (process && !tag.empty());
 }
 
 std::optional<MarkerRecord> FormerSession::make_marker() const {
-  // The volume's record of a tag lacks its process.
-  if (!process && tag_process && !is_ended && !is_snapshot_path(path)) {
-    return MarkerRecord{
-        .export_name = get_export_name(), .process = tag_process, .identity = {.volume = volume}};
+  const bool is_snapshot = is_snapshot_path(path);
+  // An ended process may still have an attachment. A snapshot has no tags any more.
+  if (!process && (is_ended || (is_snapshot && !tag.empty()))) return std::nullopt;
+  // The primary decides about a tag, but the volume's record lacks its process.
+  if (!process && !tag.empty()) {
+    if (role == Role::kReader || tag == "ro") return std::nullopt;
+    return MarkerRecord{.export_name = get_export_name(),
+                        .process = tag_process,
+                        .identity = {.volume = volume},
+                        .former_owner = owner};
   }
-  // The primary decides about a tag. An ended process may still have an attachment.
-  if (!process && (is_ended || !tag.empty())) return std::nullopt;
   return MarkerRecord{.export_name = get_export_name(),
                       .process = process,
-                      .identity = {.volume = volume, .version = snapshot_sequence},
+                      .identity = {.volume = volume, .version = is_snapshot ? owner : 0},
                       .last_check = {.identity = {.volume = volume}},
-                      .is_revoked = must_be_refused()};
+                      .is_revoked = must_be_refused(),
+                      .former_owner = is_snapshot ? 0 : owner,
+                      .is_former_reader = !is_snapshot && role == Role::kReader};
 }
 
 Result<std::vector<FormerSession>> decode_session_file(const std::string& path,

@@ -28,9 +28,9 @@ struct FormerSession {
   // The process that last connected directly with `tag`.
   std::optional<ProcessId> tag_process;
   VolumeId volume{};
-  uint64_t snapshot_sequence = 0;
+  uint64_t owner = 0;  // For a snapshot, its sequence.
   Role role{};
-  // The volume's log has the session, so the upgrade converts it there.
+  // The volume's log may have the session, so that the upgrade converts it there.
   bool is_recorded = false;
   // The client has disconnected, or cannot resume.
   bool is_abandoned = false;

@@ -55,7 +55,8 @@ TEST(FormerSessionsTest, RecordedProcessContinuesUnlessItWasRevoked) {
     const MarkerRecord marker = session.set_number(400, uint64_t{1234}).convert_to_marker().value();
     EXPECT_EQ(marker.export_name, "disk");
     EXPECT_EQ(marker.process, (ProcessId{3, 4, 71, 1234}));
-    EXPECT_TRUE(marker.identity.matches({.random_id = 77, .volume = VolumeId{5}}));
+    EXPECT_EQ(marker.identity, ExportIdentity{.volume = VolumeId{5}});
+    EXPECT_EQ(decode_marker(encode_marker(marker)).value().former_owner, 9);
     EXPECT_EQ(marker.is_revoked, role == kRevoked);
   }
 }
@@ -79,9 +80,9 @@ TEST(FormerSessionsTest, ProxiesAndAddressesAreUnidentified) {
   EXPECT_FALSE(marker.value().process || marker.value().is_revoked);
 }
 
-TEST(FormerSessionsTest, OnlyTheDirectUsersOfATagHaveMarkers) {
+TEST(FormerSessionsTest, OnlyTheDirectUsersOfATagAreRecognizedByTheirProcess) {
   SessionBuilder relayed(3, kWriter, kProcess + std::string("\n70/12"));
-  EXPECT_FALSE(relayed.set_tag("vm").set_recorded_key(2).convert_to_marker());
+  EXPECT_FALSE(relayed.set_tag("vm").set_recorded_key(2).convert_to_marker().value().process);
   SessionBuilder session(3, kWriter, kProcess);
   const MarkerRecord user = session.set_tag("vm").set_recorded_key(2).convert_to_marker().value();
   EXPECT_EQ(user.process.value().pid, 71);
@@ -93,8 +94,7 @@ TEST(FormerSessionsTest, OnlyTheDirectUsersOfATagHaveMarkers) {
 
 TEST(FormerSessionsTest, SnapshotKeepsItsSequence) {
   const auto marker = SessionBuilder(2, kReader, kProcess, "disk@a").convert_to_marker();
-  EXPECT_TRUE(marker.value().identity.matches({77, VolumeId{5}, 9}));
-  EXPECT_FALSE(marker.value().identity.matches({77, VolumeId{5}, 10}));
+  EXPECT_EQ(marker.value().identity, (ExportIdentity{0, VolumeId{5}, 9}));
 }
 
 TEST(FormerSessionsTest, DamageIsReported) {

@@ -54,7 +54,6 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
   // The second half is for the loops' links to servers.
   auto loop = create_daemon_loop(config, 2 * options.max_connection_count);
   RETURN_IF_ERROR(loop);
-  RETURN_IF_ERROR(convert_session_files(config.options));
   std::optional<Predecessor> predecessor;
   if (is_replacement) {
     std::vector<std::string> addresses = options.listen_addresses;
@@ -62,6 +61,10 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
     auto relieved = relieve_predecessor(**loop, options.client, replacement_address[0], addresses);
     RETURN_IF_ERROR(relieved);
     predecessor = std::move(*relieved);
+  } else {
+    const Result<bool> should_start = convert_session_files(**loop, config);
+    RETURN_IF_ERROR(should_start);
+    if (!*should_start) return {};
   }
   GatewayReplacement replacement(**loop);
   GatewayLoops gateway(**loop, options);

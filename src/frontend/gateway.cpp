@@ -37,7 +37,7 @@ class LoopGateway final : public Gateway {
                  options,
                  *client_,
                  *snapshot_client_,
-                 MarkerTable(runtime, *client_),
+                 MarkerTable(runtime, *client_, options.client.gateway_name),
                  ConnectionGroupTable(runtime, context_.markers, [this] { stop_if_drained(); }),
                  ExportOpener({runtime, context_.options, *client_, *snapshot_client_,
                                context_.markers, context_.groups}),

@@ -1,5 +1,6 @@
 #include "server/gateway_reporter.h"
 
+#include "attachment/gateway_access.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -12,10 +13,14 @@ void add_matches(const AttachmentState& state, const proto::GatewayQuery& query,
                  proto::GatewayReport& match) {
   if (state.table.empty()) return;
   const proto::AttachmentTable table = decode_table(state.table).value();
-  for (const proto::Attachment& attachment : table.attachments()) {
-    if (attachment.role() != proto::Attachment::FENCED &&
-        std::ranges::binary_search(query.gateways(), attachment.gateway())) {
-      match.add_gateways(attachment.gateway());
+  for (const std::string& gateway : query.gateways()) {
+    const auto may_be_used = [&](const proto::Attachment& attachment) {
+      return may_be_used_at(attachment, gateway);
+    };
+    // A repeated fence needs the proof that a gateway has this name.
+    if (table.has_correction() || table.last_fenced_gateway() == gateway ||
+        std::ranges::any_of(table.attachments(), may_be_used)) {
+      match.add_gateways(gateway);
     }
   }
 }

@@ -264,7 +264,12 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kDamageTailBlock:
       return damage_tail_block(copy, first);
     case kSetFormerOwners:
-      if (first != 0) get_former_attachment(state).owner = first;
+      if (first != 0) {
+        FormerAttachment& former = get_former_attachment(state);
+        former.owner = first;
+        former.last_owner = second;
+        former.permit_count = third >> 32;
+      }
       return true;
     case kAppendFormerClientRecords:
       get_former_attachment(state).client_records += get_text(operation);

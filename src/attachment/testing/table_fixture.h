@@ -25,9 +25,10 @@ class TableFixture {
   using Outcome = Result<proto::AttachmentResult>;
 
   ChangeDecision send_change(const Change& change, ClientId client = kGatewayClient) {
-    ChangeDecision decision = decide_change(
-        table, change,
-        {client, [this](ClientId id) { return get_liveness(id); }, [this] { return ++counter_; }});
+    ChangeDecision decision =
+        decide_change(table, change,
+                      {client, [this](ClientId id) { return get_liveness(id); },
+                       [this] { return ++counter_; }, cluster_version});
     if (decision.action == ChangeDecision::Action::kCommit) table = decision.table;
     return decision;
   }
@@ -127,6 +128,7 @@ class TableFixture {
   }
 
   proto::AttachmentTable table;
+  ClusterVersion cluster_version = kReleaseVersions.max;
   Change last_change;
   std::map<ClientId, Liveness> liveness;
 

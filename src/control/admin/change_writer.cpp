@@ -192,7 +192,7 @@ Result<> ChangeWriter::record_former_clients(const Volume& volume,
     table = make_locked_table();
   }
   if (table.empty()) return {};
-  if (!decode_table(table)) {
+  if (!is_inherited_table(table)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the reservation of volume '{}' has an invalid attachment table",
                       volume.name);

@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "attachment/attachment_rules.h"
+#include "attachment/former_attachment.h"
 #include "common/seeded_bug.h"
 #include "control/state/damage_entries.h"
 #include "control/state/prefetch.h"
@@ -22,6 +24,22 @@ uint32_t intern_name(std::vector<std::string>& names, const std::string& name) {
   const auto index = static_cast<size_t>(std::ranges::find(names, name) - names.begin());
   if (index == names.size()) names.push_back(name);
   return static_cast<uint32_t>(index);
+}
+
+// The keys are hashes, which identify no process, so only the lock refuses their clients. A tag
+// needs no record, because a new volume refuses every tag.
+proto::FormerClientsEntry convert_deleted_clients(const proto::DeletedVolumeClients& clients) {
+  proto::FormerClientsEntry entry;
+  entry.set_name(clients.name());
+  entry.set_inherited_table(make_locked_table());
+  return entry;
+}
+
+proto::Lineage convert_lineage(proto::Lineage lineage) {
+  if (has_untagged_key(lineage.predecessor_client_keys()))
+    lineage.set_inherited_table(make_locked_table());
+  lineage.clear_predecessor_client_keys();
+  return lineage;
 }
 
 void add_recent_request(ClusterState& state, const proto::RecordedRequest& request) {
@@ -161,6 +179,8 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       state_.volumes_with_saved_tail.erase(VolumeId{entry.delete_volume()});
       break;
     case Entry::kPutDeletedVolumeClients:
+      if (has_untagged_key(entry.put_deleted_volume_clients().client_keys()))
+        put_former_clients(convert_deleted_clients(entry.put_deleted_volume_clients()));
       break;
     case Entry::kPutFormerClients:
       put_former_clients(entry.put_former_clients());
@@ -401,7 +421,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   state_.volume_ids[volume.name] = id;
   if (const auto former = state_.former_clients.find(volume.name);
       former != state_.former_clients.end() &&
-      former->second == entry.lineage().inherited_table()) {
+      former->second == volume.get_lineage().inherited_table()) {
     state_.former_clients.erase(former);
   }
   if (state_.tentative_name_ids.contains(entry.id())) changes_.changed_names.push_back(volume.name);
@@ -478,7 +498,7 @@ void StateMachine::set_lineage(Volume& volume, const proto::Lineage& lineage) {
   state_.clones.erase({VolumeId{get_pinned_snapshot(previous).volume()}, volume.id});
   const VolumeId parent{get_pinned_snapshot(lineage).volume()};
   if (parent != VolumeId{}) state_.clones.emplace(parent, volume.id);
-  volume.lineage = std::make_shared<const proto::Lineage>(lineage);
+  volume.lineage = std::make_shared<const proto::Lineage>(convert_lineage(lineage));
 }
 
 void StateMachine::put_disk(const proto::DiskEntry& entry) {

@@ -28,16 +28,22 @@ ConnectionGroupTable::GroupList ConnectionGroupTable::list_all_groups() const {
   return all;
 }
 
+void ConnectionGroupTable::end_awaiting(const std::string& path) {
+  awaited_paths_.extract(path);
+  if (!is_awaited(path)) missed_paths_.erase(path);
+}
+
+void ConnectionGroupTable::watch_volume(OpenVolume& volume, const std::string& path) {
+  volume.set_reconnect_handler([this, &volume, path] {
+    if (is_awaited(path)) missed_paths_.insert(path);
+    for (const auto& group : list_groups(volume)) request_reconnect(*group);
+  });
+}
+
 std::shared_ptr<ConnectionGroup> ConnectionGroupTable::add_group(ConnectionGroup group) {
   CHECK(group.state == State::kOpening);
   CHECK(group.marker != nullptr || !group.name.needs_marker());
-  if (OpenVolume* volume = group.volume.get()) {
-    volume->set_reconnect_handler([this, volume, name = group.name.path] {
-      for (const auto& other : list_groups(*volume)) {
-        close_connections(*other, fmt::format("volume '{}' asks its clients to reconnect", name));
-      }
-    });
-  }
+  if (group.volume != nullptr) watch_volume(*group.volume, group.name.path);
   GroupList& groups = groups_[group.volume.get()];
   return groups.emplace_back(std::make_shared<ConnectionGroup>(std::move(group)));
 }
@@ -62,6 +68,11 @@ void ConnectionGroupTable::close_connections(const ConnectionGroup& group,
   for (PeerConnection* connection : std::vector(group.connections)) {
     connection->close_with_error(reason);
   }
+}
+
+void ConnectionGroupTable::request_reconnect(const ConnectionGroup& group) {
+  close_connections(group,
+                    fmt::format("volume '{}' asks its clients to reconnect", group.name.path));
 }
 
 void ConnectionGroupTable::remove_group(ConnectionGroup& group) {

@@ -60,8 +60,13 @@ class ConnectionGroupTable {
 
   // Between these calls, the gateway's previous process has a group of `path`, which no list shows.
   void begin_awaiting(const std::string& path) { awaited_paths_.insert(path); }
-  void end_awaiting(const std::string& path) { awaited_paths_.extract(path); }
+  void end_awaiting(const std::string& path);
   bool is_awaited(const std::string& path) const { return awaited_paths_.contains(path); }
+
+  // Whether a watched volume has asked for a reconnect while `path` was awaited.
+  bool has_missed_reconnect(const std::string& path) const { return missed_paths_.contains(path); }
+  // Closes the connections of `volume` whenever that asks for a reconnect. add_group calls it.
+  void watch_volume(OpenVolume& volume, const std::string& path);
 
   // `group` is in kOpening.
   std::shared_ptr<ConnectionGroup> add_group(ConnectionGroup group);
@@ -69,6 +74,7 @@ class ConnectionGroupTable {
   void finish_group(const std::shared_ptr<ConnectionGroup>& group);
 
   static void close_connections(const ConnectionGroup& group, std::string_view reason);
+  static void request_reconnect(const ConnectionGroup& group);
 
  private:
   void remove_group(ConnectionGroup& group);
@@ -78,6 +84,7 @@ class ConnectionGroupTable {
   const std::function<void()> on_group_ended_;
   std::map<const OpenVolume*, GroupList> groups_;
   std::multiset<std::string> awaited_paths_;
+  std::set<std::string> missed_paths_;
 };
 
 // One connection's membership of a group.

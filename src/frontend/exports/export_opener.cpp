@@ -149,12 +149,20 @@ class ExportOpener::Opening {
 
   void handle_table(const proto::AttachmentResult& result) {
     table_ = result.table();
+    const auto claim = name_.may_have_markers()
+                           ? context_.markers.find_former_claim(name_.get_marker_name(), table_)
+                           : std::nullopt;
+    if (claim) {
+      return volume_->change_attachments(
+          *claim, continue_with<proto::AttachmentResult>(&Opening::handle_table));
+    }
     if (!name_.is_snapshot()) identity_ = get_export_identity(volume_->get_info(), table_);
     unlock_state_ = {get_export_identity(volume_->get_info(), table_), table_.unlock_count()};
     if (peer_.job_parent && find_attachment(peer_.job_parent) != nullptr) {
       peer_.process = peer_.job_parent;
     }
     if (name_.may_have_markers()) {
+      context_.markers.prove_markers(name_.get_marker_name(), identity_, table_);
       context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_,
                                      table_.rollback_count_at_unlock());
     }

@@ -9,16 +9,12 @@
 
 namespace buddy {
 
-// What an export name means. A field that a converted session lacks is 0, and matches any value.
+// What an export name means.
 struct ExportIdentity {
   bool operator==(const ExportIdentity&) const = default;
-  // `current` has all fields.
-  bool matches(const ExportIdentity& current) const {
-    return (random_id == 0 || random_id == current.random_id) && volume == current.volume &&
-           version == current.version;
-  }
 
-  uint64_t random_id = 0;  // Of a volume's cluster, or of a snapshot.
+  // Of a volume's cluster, or of a snapshot. A converted session has 0 until its volume proves it.
+  uint64_t random_id = 0;
   VolumeId volume{};
   uint64_t version = 0;  // A volume's rollback_count, or a snapshot's sequence.
 };
@@ -46,6 +42,10 @@ struct MarkerRecord {
   bool is_revoked = false;
   // The name already meant something else at last_check.
   bool was_obsolete = false;
+  // These two are from a converted session, while identity.random_id is 0. Release 0.4.0 has kept
+  // neither. See former_claim.h.
+  uint64_t former_owner = 0;
+  bool is_former_reader = false;
 };
 
 std::string encode_marker(const MarkerRecord& record);

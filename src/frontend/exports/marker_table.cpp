@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/seeded_bug.h"
 #include "frontend/exports/export_name.h"
+#include "frontend/exports/former_claim.h"
 #include "frontend/exports/peer.h"
 
 namespace buddy {
@@ -13,7 +14,7 @@ using State = MarkerTable::Marker::State;
 constexpr Duration kVerifyInterval = 10s;
 
 bool is_obsolete(const MarkerRecord& record, const ExportIdentity& identity) {
-  return record.is_revoked || !record.identity.matches(identity);
+  return record.is_revoked || record.identity != identity;
 }
 
 // An unidentified peer may be any client, and any peer may have been unidentified before.
@@ -24,6 +25,13 @@ bool may_be_client(const MarkerRecord& record, const std::optional<ProcessId>& p
   if (is_bug_seeded("marker_needs_same_identity")) return record.process == process;
   return !record.process || !process ||
          may_be_same_process(encode_process(*record.process), encode_process(*process));
+}
+
+std::string_view describe_change(const MarkerRecord& record, const ExportIdentity& identity) {
+  if (record.is_revoked) return "taken from it";
+  return record.identity.random_id == 0 && record.identity.volume == identity.volume
+             ? "upgraded from 0.3.0 with no proof that it is the same"
+             : "rolled back, or deleted and created again";
 }
 
 bool has_later_unlock(const MarkerRecord& record, const UnlockState& current) {
@@ -50,8 +58,11 @@ bool was_obsolete_at_unlock(const MarkerRecord& record, const UnlockState& curre
 
 }  // namespace
 
-MarkerTable::MarkerTable(Runtime& runtime, Client& client)
-    : runtime_(runtime), client_(client), verify_timer_(runtime.create_timer([this] {
+MarkerTable::MarkerTable(Runtime& runtime, Client& client, std::string gateway_name)
+    : runtime_(runtime),
+      client_(client),
+      gateway_name_(std::move(gateway_name)),
+      verify_timer_(runtime.create_timer([this] {
         verify_timer_->start(kVerifyInterval);
         verify_file();
       })) {}
@@ -114,6 +125,10 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
     }
     marker = std::make_shared<Marker>(
         Marker{.record = *record, .slot = slot, .may_client_return = true});
+    if (record->former_owner != 0) {
+      marker->former_claim = std::make_unique<RetriedChange>(
+          runtime_, std::bind_front(&MarkerTable::send_former_claim, this, *record), [] {});
+    }
     await_exit(*marker);
   }
   return {};
@@ -121,6 +136,9 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
 
 Result<> MarkerTable::check_peer(const std::string& name, const std::optional<ProcessId>& process,
                                  const ExportIdentity& identity) const {
+  // A process that has opened the name in its current meaning is no client of an earlier one.
+  const auto own = process ? markers_.find({name, process}) : markers_.end();
+  if (own != markers_.end() && !is_obsolete(own->second->record, identity)) return {};
   for (const auto& marker : list_markers(name)) {
     const MarkerRecord& record = marker->record;
     if (!is_obsolete(record, identity) || !may_be_client(record, process)) continue;
@@ -131,13 +149,40 @@ Result<> MarkerTable::check_peer(const std::string& name, const std::optional<Pr
         "{} opened {:?} before it was {}, and must not continue with other data; {}, or stop that "
         "client and run `buddy volume unlock {} --force`",
         process && record.process ? "this process" : "this client may be one that", name,
-        record.is_revoked ? "taken from it" : "rolled back, or deleted and created again",
+        describe_change(record, identity),
         name.starts_with(volume_name + '@')
             ? "open VOLUME@NAME+SNAPSHOT_ID"
             : fmt::format("open the URI of `buddy volume attach {} --name NAME`", volume_name),
         volume_name);
   }
   return {};
+}
+
+std::optional<proto::AttachmentChange> MarkerTable::find_former_claim(
+    const std::string& name, const proto::AttachmentTable& table) const {
+  for (const auto& marker : list_markers(name)) {
+    if (auto claim = make_former_claim(marker->record, table, gateway_name_)) return claim;
+  }
+  return std::nullopt;
+}
+
+void MarkerTable::prove_markers(const std::string& name, const ExportIdentity& identity,
+                                const proto::AttachmentTable& table) {
+  for (const auto& marker : list_markers(name)) {
+    MarkerRecord& record = marker->record;
+    if (record.identity.random_id != 0 || record.identity.volume != identity.volume ||
+        !is_marker_proven(record, table)) {
+      continue;
+    }
+    if (!record.process && is_tag_marker(record)) {
+      remove_marker(*marker);
+      continue;
+    }
+    record.identity.random_id = identity.random_id;
+    record.former_owner = 0;
+    record.is_former_reader = false;
+    file_->store_record(marker->slot, encode_marker(record));
+  }
 }
 
 void MarkerTable::apply_unlocks(const std::string& name, const ExportIdentity& identity,
@@ -262,6 +307,8 @@ void MarkerTable::await_exit(Marker& marker) {
   const std::string volume_name = get_volume_name(record.export_name);
   if (record.export_name != volume_name &&
       record.export_name != get_token_marker_name(volume_name)) {
+    // A tag outlasts its process, and must still be claimed.
+    if (record.former_owner != 0 && is_tag_marker(record)) return;
     return remove_marker(marker);  // A reader without an attachment.
   }
   marker.state = State::kExited;
@@ -273,7 +320,23 @@ void MarkerTable::await_exit(Marker& marker) {
 void MarkerTable::report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback) {
   proto::AttachmentChange change;
   *change.mutable_report_exit()->mutable_process() = encode_process(record.process.value());
-  // If the name means another volume by now, that one does not know the process.
+  send_change(record, change, callback);
+}
+
+void MarkerTable::send_former_claim(const MarkerRecord& record,
+                                    const RetriedChange::Callback& callback) {
+  proto::AttachmentChange inspection;
+  inspection.mutable_inspect();
+  send_change(record, inspection, [=, this](const Result<proto::AttachmentResult>& result) {
+    const auto claim =
+        result ? make_former_claim(record, result->table(), gateway_name_) : std::nullopt;
+    claim ? send_change(record, *claim, callback) : callback(result);
+  });
+}
+
+// If the name means another volume by now, that one knows neither the process nor the owner.
+void MarkerTable::send_change(const MarkerRecord& record, const proto::AttachmentChange& change,
+                              const RetriedChange::Callback& callback) {
   client_.open_volume(get_volume_name(record.export_name), [=, this](const auto& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
     const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), *volume);
@@ -289,6 +352,7 @@ void MarkerTable::remove_marker(Marker& marker) {
   marker.state = State::kRemoved;
   marker.exit_watch.reset();
   marker.exit_report.reset();
+  marker.former_claim.reset();
   file_->free_slot(marker.slot);
   markers_.erase({marker.record.export_name, marker.record.process});
 }

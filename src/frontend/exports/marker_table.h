@@ -34,9 +34,12 @@ class MarkerTable {
     bool may_client_return = false;
     std::unique_ptr<ProcessWatch> exit_watch;    // Only in kDisconnected.
     std::unique_ptr<RetriedChange> exit_report;  // Only in kExited.
+    // For a converted marker. An idle client's attachment needs its gateway too, for a fence and
+    // for a key without self-attach.
+    std::unique_ptr<RetriedChange> former_claim;
   };
 
-  MarkerTable(Runtime& runtime, Client& client);
+  MarkerTable(Runtime& runtime, Client& client, std::string gateway_name);
 
   // Starts to load the file. While is_loading(), call no other method but continue_use.
   Result<> open_file(const std::string& path);
@@ -52,6 +55,12 @@ class MarkerTable {
   // which the name has meant something other than `identity`.
   Result<> check_peer(const std::string& name, const std::optional<ProcessId>& process,
                       const ExportIdentity& identity) const;
+  // A claim that one of the name's converted markers has yet to make. See former_claim.h.
+  std::optional<proto::AttachmentChange> find_former_claim(
+      const std::string& name, const proto::AttachmentTable& table) const;
+  // Completes the converted markers that `table` proves. Call it once no claim remains.
+  void prove_markers(const std::string& name, const ExportIdentity& identity,
+                     const proto::AttachmentTable& table);
   // Voids the markers of the name that an `unlock` has provably followed, and records `current` in
   // the others. Call it before check_peer.
   void apply_unlocks(const std::string& name, const ExportIdentity& identity,
@@ -86,15 +95,19 @@ class MarkerTable {
   bool has_exited(const Marker& marker) const;
   void await_exit(Marker& marker);
   void report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback);
+  void send_former_claim(const MarkerRecord& record, const RetriedChange::Callback& callback);
+  void send_change(const MarkerRecord& record, const proto::AttachmentChange& change,
+                   const RetriedChange::Callback& callback);
   void remove_marker(Marker& marker);
 
   Runtime& runtime_;
   Client& client_;
+  const std::string gateway_name_;
   std::unique_ptr<SlotFile> file_;
   std::optional<Result<>> load_result_;
   std::map<Key, std::shared_ptr<Marker>> markers_;
   std::map<Key, std::shared_ptr<Marker>> continued_markers_;  // Only while is_loading().
-  // Those that have the report of an exit in flight.
+  // Those that have a change in flight.
   std::list<std::shared_ptr<OpenVolume>> reporting_volumes_;
   const std::unique_ptr<Timer> verify_timer_;
 };

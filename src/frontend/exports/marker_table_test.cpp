@@ -1,5 +1,7 @@
 // Rule B8: a client never continues with other data under the same name.
 
+#include "frontend/exports/marker_table.h"
+
 #include "frontend/testing/export_fixture.h"
 
 namespace buddy::test {
@@ -11,6 +13,19 @@ using Change = proto::AttachmentChange;
 class MarkerTest : public ExportFixture {
  protected:
   void roll_back_volume() { cluster.get_volume("disk")->table = begin_rollback(get_table()); }
+
+  // As the upgrade from 0.3.0 does.
+  void add_converted_marker(MarkerRecord record) {
+    cut_gateway_power();
+    record.export_name = "disk";
+    record.identity.volume = record.last_check.identity.volume = cluster.get_volume("disk")->id;
+    const auto file =
+        SlotFile::open(host, get_state_file_path(options, "markers"), [](const auto&) {}).value();
+    world.run_for(1s);
+    file->store_record(file->allocate_slot(), encode_marker(record));
+    file->call_when_durable([](const Result<>&) {});
+    world.run_for(1s);
+  }
 
   void expect_refusal(uint32_t pid, const std::string& name = "disk") {
     EXPECT_THAT(try_open_as(pid, name), match_refusal("`buddy volume unlock disk --force`"));
@@ -31,6 +46,33 @@ TEST_F(MarkerTest, ProcessIsRefusedOnceItsNameMeansOtherData) {
     disconnect_client(start_writer(100 + pid));
     disconnect_client(open_as(100 + pid, "disk+ro"));
   }
+}
+
+TEST_F(MarkerTest, RevokedMarkerOfUnidentifiedClientsSparesAProcessWithItsOwn) {
+  start_writer(1);
+  add_converted_marker({.is_revoked = true});
+  expect_refusal(2);
+  start_writer(1);
+}
+
+TEST_F(MarkerTest, ConvertedProcessContinuesOnlyOnAVolumeThatHasItsAttachment) {
+  start_writer(1);
+  replace_gateway("b");
+  add_converted_marker({.process = make_process_id(1)});
+  add_converted_marker({.process = make_process_id(2)});
+  expect_refusal(2);
+  start_writer(1);
+}
+
+TEST_F(MarkerTest, ConvertedReaderContinuesOnlyOnAVolumeWithItsOwnerNumbers) {
+  constexpr uint64_t kOwner = uint64_t{1} << 60;
+  cluster.get_volume("disk")->table.set_former_owner(kOwner);
+  for (const uint32_t pid : {1, 2}) {
+    add_converted_marker(
+        {.process = make_process_id(pid), .former_owner = pid * kOwner, .is_former_reader = true});
+  }
+  open_as(1);
+  expect_refusal(2);
 }
 
 TEST_F(MarkerTest, RollbackDuringAHandshakeRefusesOnlyAnEarlierClient) {

@@ -1,5 +1,7 @@
 #include "frontend/replacement/connection_receiver.h"
 
+#include <algorithm>
+
 #include "common/lifetime.h"
 #include "common/log.h"
 
@@ -11,6 +13,12 @@ constexpr Duration kRetryDelay = 100ms;
 // Between the starts of one loop's adoptions. Paused clients would otherwise await each other's
 // renewals. A limit on their number would let unavailable volumes delay the rest.
 constexpr Duration kAdoptionInterval = 5ms;
+
+uint64_t get_reported_size(const ReplacementRecord& record) {
+  const auto& connection = record.message.connection();
+  return connection.has_nbd() ? connection.nbd().size_bytes()
+                              : connection.vhost_user().reported_size_bytes();
+}
 
 }  // namespace
 
@@ -91,6 +99,7 @@ class ConnectionReceiver::Adoption {
       return handle_open_error({ErrorCode::kNotFound, "the volume has been deleted"});
     }
     group_.volume = volume;
+    context_.groups.watch_volume(*volume, group_.name.path);
     proto::AttachmentChange change;
     change.mutable_inspect();
     volume->change_attachments(change, lifetime_->guard([this](const auto& result) {
@@ -117,29 +126,42 @@ class ConnectionReceiver::Adoption {
       return schedule_step(&Adoption::renew_attachment, kMarkerPollInterval);
     }
     if (connections_.empty() || failure_) return abandon_group();
-    if (!group_.attachment) return start_group();
+    if (group_.name.is_snapshot()) {
+      group_.data = context_.snapshots.open_snapshot(snapshot_);
+      return start_group(/*reconnect_size_bytes=*/0);
+    }
+    // The primary sends this process the requests for a reconnect that follow the renewal, or the
+    // reader's announcement. The table has the earlier ones, which may have reached neither
+    // process.
     proto::AttachmentChange change;
-    change.mutable_renew()->set_name(group_.attachment->name());
-    change.mutable_renew()->set_generation(group_.attachment->generation());
-    change.mutable_renew()->set_client(group_.attachment->client());
+    if (group_.attachment) {
+      change.mutable_renew()->set_name(group_.attachment->name());
+      change.mutable_renew()->set_generation(group_.attachment->generation());
+      change.mutable_renew()->set_client(group_.attachment->client());
+    } else {
+      group_.data = group_.volume->create_view({0, group_.rollback_count});
+      change.mutable_inspect();
+    }
     group_.volume->change_attachments(
         change, lifetime_->guard([this](const Result<proto::AttachmentResult>& result) {
           if (result) {
-            group_.attachment = result->attachment();
-            return start_group();
+            if (group_.attachment) {
+              group_.attachment = result->attachment();
+              group_.data = group_.volume->create_view(
+                  {group_.attachment->generation(), group_.rollback_count});
+            }
+            return start_group(result->table().reconnect_size_bytes());
           }
           if (!is_retryable(result.error().code)) failure_ = result.error();
           schedule_step(&Adoption::renew_attachment, failure_ ? Duration::zero() : kRetryDelay);
         }));
   }
 
-  void start_group() {
-    if (group_.name.is_snapshot()) {
-      group_.data = context_.snapshots.open_snapshot(snapshot_);
-    } else {
-      group_.data = group_.volume->create_view(
-          {group_.attachment ? group_.attachment->generation() : 0, group_.rollback_count});
-    }
+  void start_group(uint64_t reconnect_size_bytes) {
+    const bool must_reconnect = context_.groups.has_missed_reconnect(group_.name.path) ||
+                                std::ranges::any_of(connections_, [&](const auto& record) {
+                                  return get_reported_size(record) < reconnect_size_bytes;
+                                });
     log_event(LogLevel::kInfo, "export_continued",
               "volume={} connection_count={} attachment={:?} pause_ms={:.1f}", group_.name.path,
               connections_.size(), group_.attachment ? group_.attachment->name() : "",
@@ -148,6 +170,7 @@ class ConnectionReceiver::Adoption {
     const std::shared_ptr<ConnectionGroup> group = context_.groups.add_group(std::move(group_));
     group->state = ConnectionGroup::State::kOpen;
     receiver_.handlers_.adopt_connections(group, std::move(connections_));
+    if (must_reconnect) ConnectionGroupTable::request_reconnect(*group);
     receiver_.remove_adoption(announced_.id());
   }
 

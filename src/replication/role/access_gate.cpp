@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attachment/former_attachment.h"
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "replication/role/volume_rights.h"
@@ -22,7 +23,8 @@ Buffer encode_text(const std::string& text) {
 // Opens and releases are the clients' own traffic, and an open holds a token.
 void log_admin_change(const PendingRequest& request, proto::AttachmentChange change) {
   if (change.has_open_token() || change.has_open_name() || change.has_open_library() ||
-      change.has_renew() || change.has_release() || change.has_report_exit()) {
+      change.has_renew() || change.has_release() || change.has_report_exit() ||
+      change.has_claim_former()) {
     return;
   }
   change.clear_id();
@@ -95,6 +97,7 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
   proto::AttachmentChange change;
   if (!change.ParseFromArray(request.data.data(), static_cast<int>(request.data.size())))
     return {ReplyStatus::kInvalidRequest};
+  change.DiscardUnknownFields();
   if (const Result<> right = check_change_right(*request.peer, attachments_.get_table(), change);
       !right) {
     log_event(LogLevel::kWarning, "request_denied", "key={} volume={}", request.peer->name,
@@ -106,6 +109,7 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
   }
   if (reservation_.is_in_force() && !change.has_inspect()) return {ReplyStatus::kRollingBack};
   if (!record_change(request)) return {ReplyStatus::kSuperseded};
+  if (const ReplyStatus status = append_correction(); status != ReplyStatus::kOk) return {status};
   expire_permit();
   const auto probe = [&](ClientId client) {
     const Liveness liveness = probe_client(client, request);
@@ -116,7 +120,8 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
   };
   const ChangeDecision decision =
       decide_change(attachments_.get_table(), change,
-                    {request.client, probe, [this] { return generate_secret(); }});
+                    {request.client, probe, [this] { return generate_secret(); },
+                     attachments_.get_cluster_version()});
   Buffer payload = encode_text(decision.result.SerializeAsString());
   switch (decision.action) {
     case ChangeDecision::Action::kWaitForLiveness:
@@ -140,6 +145,7 @@ Answer AccessGate::reserve_volume(const PendingRequest& request, uint64_t number
   if (reservation_.is_in_force() && !reservation_.is_unused(number))
     return {ReplyStatus::kRollingBack};
   if (!record_change(request)) return {ReplyStatus::kSuperseded};
+  if (const ReplyStatus status = append_correction(); status != ReplyStatus::kOk) return {status};
   if ((request.header.flags & kForceFlag) == 0) {
     const Result<> unattached = check_unattached(
         attachments_.get_table(), [&](ClientId client) { return probe_client(client, request); });
@@ -165,6 +171,16 @@ Answer AccessGate::reserve_volume(const PendingRequest& request, uint64_t number
   return {ReplyStatus::kOk, encode_text(payload)};
 }
 
+ReplyStatus AccessGate::record_reconnect(const PendingRequest& request) {
+  if (const ReplyStatus status = append_correction(); status != ReplyStatus::kOk) return status;
+  const proto::AttachmentTable& table = attachments_.get_table();
+  if (table.reconnect_size_bytes() >= request.header.length_bytes) return ReplyStatus::kOk;
+  if (reservation_.is_in_force()) return ReplyStatus::kRollingBack;
+  if (!attachments_.can_append()) return ReplyStatus::kUnavailable;
+  attachments_.append_table(set_reconnect_size(table, request.header.length_bytes));
+  return ReplyStatus::kOk;
+}
+
 void AccessGate::expire_permit() {
   const proto::AttachmentTable& table = attachments_.get_table();
   if (!table.is_handover_allowed() || table.handover_timeout_seconds() == 0) return;
@@ -176,17 +192,27 @@ void AccessGate::expire_permit() {
   }
 }
 
+ReplyStatus AccessGate::append_correction() {
+  if (!attachments_.get_table().has_correction()) return ReplyStatus::kOk;
+  if (reservation_.is_in_force()) return ReplyStatus::kRollingBack;
+  if (!attachments_.can_append()) return ReplyStatus::kUnavailable;
+  attachments_.append_table(apply_correction(attachments_.get_table()));
+  return ReplyStatus::kOk;
+}
+
 bool AccessGate::record_change(const PendingRequest& request) {
+  // A key that can only inspect has abandoned no change, and must not displace a record.
+  if (request.peer->role == KeyRole::kReadOnly) return true;
+  const Sender sender{request.peer->name, request.client};
   auto& numbers = change_connection_numbers_;
-  const auto previous =
-      std::ranges::find(numbers, request.client, &std::pair<ClientId, uint64_t>::first);
+  const auto previous = std::ranges::find(numbers, sender, &std::pair<Sender, uint64_t>::first);
   if (previous != numbers.end()) {
     if (request.header.connection_number < previous->second) return false;
     numbers.erase(previous);
   } else if (numbers.size() == kMaxRecordedClients) {
     numbers.erase(numbers.begin());
   }
-  numbers.emplace_back(request.client, request.header.connection_number);
+  numbers.emplace_back(sender, request.header.connection_number);
   return true;
 }
 

@@ -35,6 +35,8 @@ class AccessGate {
 
   Answer change_attachments(const PendingRequest& request);
   Answer reserve_volume(const PendingRequest& request, uint64_t number);
+  // Returns kOk once the table has the size of a kRequestReconnect.
+  ReplyStatus record_reconnect(const PendingRequest& request);
   // Revokes a handover permit whose timeout has passed.
   void expire_permit();
   bool has_expiring_permit() const {
@@ -43,6 +45,11 @@ class AccessGate {
   }
 
  private:
+  // Another key can present the same client identifier.
+  using Sender = std::pair<std::string, ClientId>;
+
+  // Returns kOk once the table has no correction left. See former_attachment.h.
+  ReplyStatus append_correction();
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);
   // Whether an open may have begun under a permit that has expired since.
@@ -62,7 +69,7 @@ class AccessGate {
   std::map<uint64_t, uint64_t> connection_numbers_;
   // The same for the changes of recent clients, oldest first. The table's version cannot reject an
   // abandoned change if its client's later one has changed nothing.
-  std::vector<std::pair<ClientId, uint64_t>> change_connection_numbers_;
+  std::vector<std::pair<Sender, uint64_t>> change_connection_numbers_;
 };
 
 }  // namespace buddy

@@ -27,6 +27,8 @@ class AttachmentLog {
   Sequence get_sequence() const { return sequence_; }
   bool is_committed() const { return sequence_ <= log_.get_copy().watermark; }
 
+  ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
+
   // A full disk does not prevent it.
   bool can_append() const;
   // Keeps the rest of the state.

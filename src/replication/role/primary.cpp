@@ -200,6 +200,8 @@ Answer Primary::decide_control_request(const PendingRequest& request) {
       hold_.end_hold();  // It would not stop the writes of a rollback.
       return gate_.reserve_volume(request, view_.get_lineage().decided_reservation() + 1);
     case Operation::kRequestReconnect:
+      if (const ReplyStatus status = gate_.record_reconnect(request); status != ReplyStatus::kOk)
+        return {status};
       return {notifier_.request_reconnect(request, attachments_.get_table())};
     default:
       // An empty log tells later primaries that the volume has had no reader.

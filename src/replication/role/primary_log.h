@@ -26,6 +26,7 @@ class PrimaryLog {
 
   VolumeId get_volume() const { return volume_; }
   Epoch get_epoch() const { return epoch_; }
+  ClusterVersion get_cluster_version() const { return host_.get_cluster_version(); }
   PeerLink& get_link() const { return *link_; }
   const CopyState& get_copy() const { return log_.get_copy(); }
   const BuddyLoad& get_buddy_load() const { return buddy_load_; }
