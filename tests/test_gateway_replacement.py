@@ -69,6 +69,27 @@ def test_readers_keep_what_they_have_negotiated(cluster, gateway):
     snapshot.shutdown()
 
 
+def test_request_for_a_reconnect_reaches_connections_between_two_processes(cluster, gateway):
+    volume = cluster.get_volume("disk")
+    members = (volume["primary"], volume["buddy"])
+    with RawClient(gateway.address) as writer, RawClient(gateway.address) as reader:
+        assert writer.open_export(gateway.attach_volume()) and reader.open_export("disk+ro")
+        # The new process asks for the connections once the volume answers.
+        cluster.pause(*members)
+        old_process = gateway.start_replacement()
+        time.sleep(0.5)
+        old_process.send_signal(signal.SIGSTOP)
+        cluster.resume(*members)
+        time.sleep(1.5)
+        with gateway.pause():
+            old_process.send_signal(signal.SIGCONT)
+            time.sleep(0.2)
+            cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect", check=False)
+        for client in (writer, reader):
+            assert select.select([client.socket], [], [], 20)[0] and not client.socket.recv(1)
+    assert old_process.wait(timeout=60) == 0
+
+
 @pytest.mark.shared_cluster
 def test_partial_messages_and_unread_replies_move(cluster, gateway):
     data = os.urandom(8 * MIB)

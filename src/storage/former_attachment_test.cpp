@@ -60,7 +60,11 @@ TEST_F(FormerAttachOperationTest, RunningRollbackKeepsItsSnapshotAndReservation)
   apply_operation(kResetTail, {5, /*generation=*/4, /*client=*/2 * 3});
   apply_operation(kSetFormerOwners, {77, 77});
   apply_operation(kSetAttachReservation, {12}, Commit::kMutation);
-  EXPECT_EQ(get_copy().attachment, (AttachmentState{.reservation = 12, .rollback_snapshot = 3}));
+  proto::AttachmentTable expected;
+  expected.set_former_owner(77);
+  EXPECT_EQ(get_copy().attachment,
+            (AttachmentState{
+                .table = encode_table(expected), .reservation = 12, .rollback_snapshot = 3}));
 }
 
 }  // namespace
