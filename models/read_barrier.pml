@@ -2,11 +2,11 @@
  * The read barrier of src/replication/role/read_barrier.h, for Spin. scripts/check-model explores
  * every state, and then removes one rule at a time.
  *
- * A client attempts one write until it gives up, and other clients read the same block. If a read
- * that began after that moment has missed the write, the write must never enter the log.
+ * A client attempts one write until it gives up, and other clients read or write the same block. If
+ * a request that began after that moment has missed the write, the write must never enter the log.
  *
  * A sent message is a variable that stays set, so it arrives after any delay or never. There is no
- * clock. A failover keeps the log, and its new primary has counted no read.
+ * clock. A failover keeps the log, and its new primary has counted no request.
  */
 
 #define EPOCH_COUNT 3
@@ -44,6 +44,17 @@ bool was_write_missed;
 #define IS_REPLY_CURRENT(sent_epoch) (sent_epoch == client_epoch)
 #endif
 
+#ifdef REMOVE_COUNT_OF_WRITES
+#define IS_WRITE_COUNTED false
+#else
+#define IS_WRITE_COUNTED true
+#endif
+
+inline serve_other_client(is_counted) {
+  read_count = read_count + is_counted;
+  was_write_missed = was_write_missed || (has_given_up && !is_in_log)
+}
+
 inline receive_attempt(sent_epoch, count) {
   if
   :: IS_COUNT_CURRENT(count) ->
@@ -62,11 +73,8 @@ end:
   do
   :: d_step { !has_given_up -> is_attempt_sent[INDEX(client_epoch, client_read_count)] = true }
   :: has_given_up = true
-  :: d_step {
-       read_count < MAX_READ_COUNT ->
-       read_count++;
-       was_write_missed = was_write_missed || (has_given_up && !is_in_log)
-     }
+  :: d_step { read_count < MAX_READ_COUNT -> serve_other_client(true) } /* A read. */
+  :: d_step { read_count < MAX_READ_COUNT -> serve_other_client(IS_WRITE_COUNTED) }
   :: d_step { epoch + 1 < EPOCH_COUNT -> epoch++; read_count = 0 }
   :: d_step {
        client_epoch < epoch ->

@@ -15,6 +15,7 @@
 #include "common/identifiers.h"
 #include "common/metrics.h"
 #include "common/result.h"
+#include "common/write_identity.h"
 #include "rpc/cell_addresses.h"
 #include "rpc/credentials.h"
 #include "runtime/runtime.h"
@@ -97,10 +98,20 @@ struct BlockStatus {
   bool is_zero = false;
 };
 
+// One of AttachedVolume's three writes, for a front end whose guest's requests outlast their view.
+struct IdentifiedWrite {
+  uint64_t offset_bytes = 0;
+  uint64_t length_bytes = 0;
+  Buffer data;                   // Empty for zeros.
+  bool is_deallocating = false;  // As write_zeroes.
+  // The view supplies the stream, the number and the slot, unless this has a stream or is_repeated.
+  WriteIdentity identity;
+};
+
 // An attached volume. Requests may have any alignment and length inside the volume. Overlapping
 // requests take effect in submission order, and others concurrently. A successful write is durable
 // on two servers. A failed write may be applied wholly, partly or not at all, but not after a later
-// request to the same range has succeeded.
+// request to the same range has succeeded. No write is applied twice.
 //
 // Destroying it cancels the callbacks and detaches in the background. It must not outlive its
 // Client.
@@ -129,6 +140,17 @@ class AttachedVolume {
   // Makes the range read as zero, and stores its blocks like written data.
   virtual void provision_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
                                 Callback<void> callback) = 0;
+  // Fails with kIoError if the write may or may not be a repetition, and that matters.
+  virtual void write_identified(IdentifiedWrite request, Callback<void> callback) {
+    if (request.is_deallocating)
+      return write_zeroes(request.offset_bytes, request.length_bytes, std::move(callback));
+    if (request.data.empty())
+      return provision_zeroes(request.offset_bytes, request.length_bytes, std::move(callback));
+    write(request.offset_bytes, std::move(request.data), std::move(callback));
+  }
+  // The guest has received the results of all writes so far, and so will not repeat them. The next
+  // request tells the primary, unless `is_idle` asks for a message of its own.
+  virtual void confirm_delivery(bool /*is_idle*/) {}
   // Describes a non-empty prefix of the range.
   virtual void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                                 Callback<std::vector<BlockStatus>> callback) = 0;

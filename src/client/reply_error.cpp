@@ -24,7 +24,10 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kVersionMismatch, ErrorCode::kUnavailable, "changed by another client"},
     {ReplyStatus::kReadCountOutdated, ErrorCode::kUnavailable,
-     "overtaken by another client's read"},
+     "overtaken by another client's request"},
+    {ReplyStatus::kAmbiguousWrite, ErrorCode::kIoError,
+     "refused, because it may repeat a write from before a reconnect or a migration, and would "
+     "then revert another shared writer's write"},
     {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "read-only for this client"},
     {ReplyStatus::kFenced, ErrorCode::kFenced,
      "fenced: this client's attachment has been replaced or detached, or the volume rolled back"},

@@ -77,6 +77,28 @@ void pass_result(VolumeRequest& request, const AttachedVolume::Callback<uint64_t
   callback(id);
 }
 
+RequestPart make_first_part(RequestList::iterator request, ByteRange range, uint64_t max_bytes) {
+  const auto [offset_bytes, remaining_bytes] = range;
+  const uint64_t misalignment_bytes = offset_bytes % kBlockBytes;
+  RequestPart part{
+      .request = request, .operation = request->operation, .offset_bytes = offset_bytes};
+
+  if (request->operation == Operation::kBlockStatus) {
+    part.offset_bytes -= misalignment_bytes;
+    part.length_bytes = round_down_to_block(misalignment_bytes + remaining_bytes + kBlockBytes - 1);
+  } else if (request->operation != Operation::kZero) {
+    // Cuts at block boundaries, so that the server never merges a block twice.
+    part.length_bytes =
+        remaining_bytes <= max_bytes ? remaining_bytes : max_bytes - misalignment_bytes;
+  } else if (misalignment_bytes != 0 || remaining_bytes < kBlockBytes) {
+    part.operation = Operation::kWrite;
+    part.length_bytes = std::min(remaining_bytes, kBlockBytes - misalignment_bytes);
+  } else {
+    part.length_bytes = round_down_to_block(remaining_bytes);
+  }
+  return part;
+}
+
 }  // namespace
 
 Result<proto::AttachmentResult> decode_attachment_result(const Buffer& payload) {
@@ -113,25 +135,9 @@ bool RequestPart::store_reply_payload(Buffer payload) const {
 }
 
 RequestPart split_next_part(RequestList::iterator request, uint64_t max_bytes) {
-  const uint64_t offset_bytes = request->offset_bytes + request->split_bytes;
   const uint64_t remaining_bytes = request->length_bytes - request->split_bytes;
-  const uint64_t misalignment_bytes = offset_bytes % kBlockBytes;
-  RequestPart part{
-      .request = request, .operation = request->operation, .offset_bytes = offset_bytes};
-
-  if (request->operation == Operation::kBlockStatus) {
-    part.offset_bytes -= misalignment_bytes;
-    part.length_bytes = round_down_to_block(misalignment_bytes + remaining_bytes + kBlockBytes - 1);
-  } else if (request->operation != Operation::kZero) {
-    // Cuts at block boundaries, so that the server never merges a block twice.
-    part.length_bytes =
-        remaining_bytes <= max_bytes ? remaining_bytes : max_bytes - misalignment_bytes;
-  } else if (misalignment_bytes != 0 || remaining_bytes < kBlockBytes) {
-    part.operation = Operation::kWrite;
-    part.length_bytes = std::min(remaining_bytes, kBlockBytes - misalignment_bytes);
-  } else {
-    part.length_bytes = round_down_to_block(remaining_bytes);
-  }
+  RequestPart part = make_first_part(
+      request, {request->offset_bytes + request->split_bytes, remaining_bytes}, max_bytes);
   if (request->operation == Operation::kRead) {
     part.piece_index = request->pieces.size();
     request->pieces.emplace_back();
@@ -139,6 +145,22 @@ RequestPart split_next_part(RequestList::iterator request, uint64_t max_bytes) {
   request->split_bytes += std::min(part.length_bytes, remaining_bytes);
   ++request->unfinished_part_count;
   return part;
+}
+
+std::vector<RequestPart> split_remainder(const RequestPart& part, ByteRange applied) {
+  const uint64_t end_bytes = part.offset_bytes + part.length_bytes;
+  std::vector<RequestPart> parts;
+  for (ByteRange range :
+       {ByteRange{part.offset_bytes, applied.offset_bytes - part.offset_bytes},
+        ByteRange{applied.get_end_bytes(), end_bytes - applied.get_end_bytes()}}) {
+    while (range.length_bytes > 0) {
+      RequestPart& next =
+          parts.emplace_back(make_first_part(part.request, range, kMaxRequestBytes));
+      next.is_repeated = true;
+      range = {range.offset_bytes + next.length_bytes, range.length_bytes - next.length_bytes};
+    }
+  }
+  return parts;
 }
 
 void run_callback(VolumeRequest& request) {

@@ -30,6 +30,8 @@ struct VolumeRequest {
   uint64_t argument = 0;
   uint32_t flags = 0;  // As in ClientRequest.
   SnapshotSelection snapshots;
+  WriteIdentity identity;
+  bool has_session_slot = false;                    // The session has supplied `identity`.
   std::shared_ptr<proto::AttachmentChange> change;  // For kChangeAttachments.
   SessionUser* user = nullptr;                      // Null for the session's own requests.
   MonotonicTime submit_time{};
@@ -38,7 +40,8 @@ struct VolumeRequest {
   // The result of a read: one piece per part, in order.
   BufferList pieces;
 
-  // Later writes of the same range, which finish with this one. `data` is that of the last.
+  // Later writes of the same range, which finish with this one. `data` and `identity` are those of
+  // the last.
   std::list<VolumeRequest> merged_writes;
 
   // Earlier unfinished requests that conflict with this one.
@@ -72,6 +75,7 @@ struct RequestPart {
   MonotonicTime send_time{};
   // The attempt has no data, and only asks whether the server is the primary.
   bool is_probe = false;
+  bool is_repeated = false;  // An earlier attempt had the data.
   bool is_deferred = false;  // Its last reply was kWaitingForSpace.
   // Set by FlowControl.
   uint64_t charged_bytes = 0;
@@ -87,6 +91,9 @@ struct RequestPart {
 // Removes the next part from the front of what remains of `request`. It transfers at most
 // `max_bytes`, a multiple of kBlockBytes.
 RequestPart split_next_part(RequestList::iterator request, uint64_t max_bytes);
+
+// The parts that remain of the write or zeroing `part` without `applied`, which lies inside it.
+std::vector<RequestPart> split_remainder(const RequestPart& part, ByteRange applied);
 
 // A refused change becomes an error.
 Result<proto::AttachmentResult> decode_attachment_result(const Buffer& payload);

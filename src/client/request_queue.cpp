@@ -13,9 +13,12 @@ constexpr size_t kExtendedAdmissionCount = 16 * kMaxRequestsInFlight;
 // `earlier` is the last request that conflicts with `later`, whose timeout becomes that of
 // `earlier`.
 bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
+  // A record covers the earlier writes of its own stream, and a repetition may be skipped.
   return earlier.blocker_count > 0 && earlier.user == later.user &&
-         earlier.operation == Operation::kWrite && later.operation == Operation::kWrite &&
-         earlier.offset_bytes == later.offset_bytes && earlier.length_bytes == later.length_bytes &&
+         earlier.identity.stream == later.identity.stream && earlier.identity.is_repeated == 0 &&
+         later.identity.is_repeated == 0 && earlier.operation == Operation::kWrite &&
+         later.operation == Operation::kWrite && earlier.offset_bytes == later.offset_bytes &&
+         earlier.length_bytes == later.length_bytes &&
          later.deadline - earlier.deadline <= kClientTickInterval;
 }
 
@@ -86,11 +89,15 @@ void RequestQueue::admit_request(RequestList::iterator request) {
   for (const Footprint& earlier : footprints_) {
     if (!earlier.conflicts_with(footprint)) continue;
     ++request->blocker_count;
+    // Only a front end repeats a write after a later one has been sent.
+    if (earlier.is_exclusive && request->identity.stream != 0)
+      request->identity.follows_overlapping_write = 1;
     if (earlier.is_exclusive || !is_bug_seeded("write_is_merged_across_read"))
       last_blocker = &*earlier.request;
   }
   if (last_blocker != nullptr && can_merge(*last_blocker, *request)) {
     last_blocker->data = std::exchange(request->data, {});
+    last_blocker->identity = request->identity;
     last_blocker->merged_writes.splice(last_blocker->merged_writes.end(), waiting_, request);
     return;
   }

@@ -59,6 +59,16 @@ void AccessView::provision_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
   session_.submit(user_, {Operation::kWrite, offset_bytes, length_bytes, {}, std::move(callback)});
 }
 
+void AccessView::write_identified(IdentifiedWrite request, Callback<void> callback) {
+  session_.submit(user_,
+                  {.operation = request.is_deallocating ? Operation::kZero : Operation::kWrite,
+                   .offset_bytes = request.offset_bytes,
+                   .length_bytes = request.length_bytes,
+                   .data = std::move(request.data),
+                   .callback = std::move(callback),
+                   .identity = request.identity});
+}
+
 void AccessView::get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                                   Callback<std::vector<BlockStatus>> callback) {
   session_.submit(user_,

@@ -53,6 +53,8 @@ class AccessView : public AttachedVolume {
   void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes, Callback<void> callback) override;
   void provision_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<void> callback) override;
+  void write_identified(IdentifiedWrite request, Callback<void> callback) override;
+  void confirm_delivery(bool is_idle) override { session_.confirm_delivery(user_, is_idle); }
   void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<std::vector<BlockStatus>> callback) override;
   void detach(Callback<void> callback) override {

@@ -34,6 +34,11 @@ bool is_refused_write(const RequestPart& part) {
   return part.operation == Operation::kWrite && part.refusal_count > 0;
 }
 
+Error make_payload_error(std::string_view volume_name) {
+  return {ErrorCode::kProtocolViolation,
+          fmt::format("volume '{}': malformed reply payload", volume_name)};
+}
+
 }  // namespace
 
 VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
@@ -68,7 +73,8 @@ void VolumeSession::remove_user(SessionUser& user) {
   if (user.access) --view_count_;
   if (user.is_unattached_reader() && --reader_count_ == 0) {
     fail_user_requests(nullptr, error);
-    withdraw_announcement();
+    // If this is lost, the primary only reports an unreachable client for a resize.
+    send_announcement(user);
   }
   if (--user_count_ == 0) return close(error);
   // The user may have blocked other requests. Its owner may be about to destroy their views too.
@@ -190,6 +196,8 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     chain_detector_.record_reply(now, now - part->send_time);
     acknowledged_sequence_ = std::max(acknowledged_sequence_, reply.committed_sequence);
     handle_success(part, std::move(payload));
+  } else if (reply.status == ReplyStatus::kPartlyApplied) {
+    send_remainder(part, payload);
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status, payload);
   } else if (Result<> validity = validate_range(*part->request); !validity) {
@@ -371,6 +379,19 @@ bool VolumeSession::is_throttled() {
   return true;
 }
 
+WriteIdentity VolumeSession::identify_attempt(RequestPart& part) {
+  VolumeRequest& request = *part.request;
+  if (request.identity.stream == 0 && request.identity.is_repeated == 0) {
+    request.identity.stream = to_integer(context_.id);
+    request.identity.number = context_.allocate_number();
+    request.identity.slot = write_slots_.allocate_slot();
+    request.has_session_slot = true;
+  }
+  WriteIdentity identity = request.identity;
+  if (std::exchange(part.is_repeated, true)) identity.is_repeated = 1;
+  return identity;
+}
+
 void VolumeSession::send_part(RequestPart& part) {
   if (!route_) return;
   ServerLink* primary = route_->get_primary();
@@ -396,6 +417,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .snapshots = request.snapshots,
                        .operation = part.operation,
                        .flags = request.flags};
+  if (request.user != nullptr) header.delivered_number = request.user->delivered_number;
   if (request.change) header.length_bytes += (part.send_time - request.submit_time) / 1ms;
   if (part.operation == Operation::kReserve) header.length_bytes = table_version_;
   if (!request.has_range() && client_wait_.has_expired()) header.flags |= kWaitExpiredFlag;
@@ -411,6 +433,8 @@ void VolumeSession::send_part(RequestPart& part) {
   if (part.is_probe) {
     header.operation = Operation::kAnnounceReader;
     header.epoch = {};
+  } else if (request.is_modification()) {
+    header.identity = identify_attempt(part);
   }
   primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
 }
@@ -458,14 +482,23 @@ void VolumeSession::announce_readers() {
     enqueue({.operation = Operation::kAnnounceReader, .flags = kReaderFlag});
 }
 
-// If this is lost, the primary only reports an unreachable client for a resize.
-void VolumeSession::withdraw_announcement() {
+void VolumeSession::confirm_delivery(SessionUser& user, bool is_idle) {
+  user.delivered_number = context_.allocate_number();
+  if (is_idle) send_announcement(user);
+}
+
+void VolumeSession::send_announcement(const SessionUser& user) {
+  const VolumeAccess access = user.access.value_or(VolumeAccess());
   ServerLink* primary = route_ ? route_->get_primary() : nullptr;
   if (primary == nullptr || !primary->is_ready()) return;
   const ClientRequest request{.request_id = context_.allocate_number(),
                               .volume = volume_,
                               .epoch = route_->get_epoch(),
-                              .operation = Operation::kAnnounceReader};
+                              .generation = access.generation,
+                              .rollback_count = access.rollback_count,
+                              .operation = Operation::kAnnounceReader,
+                              .flags = reader_count_ > 0 ? kReaderFlag : 0,
+                              .delivered_number = user.delivered_number};
   primary->send_request(request, {}, *this);
   primary->cancel_request(request.request_id);
 }
@@ -486,10 +519,8 @@ void VolumeSession::reset_backoff(RequestPart& served_part) {
 void VolumeSession::handle_success(PartIterator part, Buffer payload) {
   reset_backoff(*part);
   const auto request = part->request;
-  if (!part->store_reply_payload(std::move(payload))) {
-    return fail_request(request, {ErrorCode::kProtocolViolation,
-                                  fmt::format("volume '{}': malformed reply payload", name_)});
-  }
+  if (!part->store_reply_payload(std::move(payload)))
+    return fail_request(request, make_payload_error(name_));
   bytes_in_flight_ -= part->get_transfer_bytes();
   parts_.erase(part);
   --request->unfinished_part_count;
@@ -498,6 +529,24 @@ void VolumeSession::handle_success(PartIterator part, Buffer payload) {
   if (request->operation == Operation::kAnnounceReader) is_announcement_due_ = false;
   if (request->change) record_table_version(request->data);
   finish_request(request);
+}
+
+void VolumeSession::send_remainder(PartIterator part, const Buffer& payload) {
+  ByteSpan bytes = payload.span();
+  ByteRange applied;
+  if (!consume_struct(bytes, applied) || !part->request->is_modification() ||
+      applied.length_bytes == 0 || applied.length_bytes >= part->length_bytes ||
+      applied.offset_bytes - part->offset_bytes > part->length_bytes - applied.length_bytes) {
+    return fail_request(part->request, make_payload_error(name_));
+  }
+  const auto index = part - parts_.begin();
+  for (const RequestPart& next : split_remainder(*part, applied)) {
+    bytes_in_flight_ += next.get_transfer_bytes();
+    ++next.request->unfinished_part_count;
+    parts_.push_back(next);
+  }
+  handle_success(parts_.begin() + index, {});
+  send_unsent_parts();
 }
 
 bool VolumeSession::record_table_version(const Buffer& payload) {
@@ -623,6 +672,7 @@ void VolumeSession::complete_requests(RequestList& finished) {
 
 void VolumeSession::finish_request(RequestList::iterator request) {
   if (!request->has_range() && request->blocker_count == 0) client_wait_ = {};
+  if (request->has_session_slot) write_slots_.release_slot(request->identity.slot);
   RequestList finished;
   queue_.remove(request, finished);
   complete_requests(finished);

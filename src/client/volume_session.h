@@ -20,6 +20,7 @@
 #include "client/request_queue.h"
 #include "client/volume_route.h"
 #include "client/volume_throttle.h"
+#include "common/slot_allocator.h"
 
 namespace buddy {
 
@@ -32,7 +33,8 @@ struct SessionUser {
 
   const std::optional<VolumeAccess> access;  // Only a view has one.
   CompletionQueue<VolumeRequest> completions;
-  size_t request_count = 0;  // In the session's queue.
+  size_t request_count = 0;       // In the session's queue.
+  uint64_t delivered_number = 0;  // See ClientRequest.
   std::optional<Error> close_reason;
   std::optional<MonotonicTime> detach_time;
   RequestList detaches;  // They finish once request_count is 0.
@@ -54,6 +56,8 @@ class VolumeSession final : public ServerLink::User,
   void submit(SessionUser& user, VolumeRequest request);
   // Refuses the user's later requests, and calls `callback` once the earlier ones have finished.
   void detach_user(SessionUser& user, AttachedVolume::Callback<void> callback);
+  // See AttachedVolume. `user` has no unfinished write.
+  void confirm_delivery(SessionUser& user, bool is_idle);
   void set_reconnect_handler(std::function<void()> handler) { on_reconnect_ = std::move(handler); }
   // Fails the current and all later requests, and stops using the network.
   void close(Error error);
@@ -100,14 +104,18 @@ class VolumeSession final : public ServerLink::User,
   std::optional<size_t> find_sendable_request();
   bool check_window(const VolumeRequest& request);
   bool is_throttled();
+  // For the next attempt of a write or a zeroing.
+  WriteIdentity identify_attempt(RequestPart& part);
   void send_part(RequestPart& part);
   void send_unsent_parts();
   void resend_in_new_epoch();
   void send_due_announcement();
-  void withdraw_announcement();
+  // Awaits no reply, and so may be lost.
+  void send_announcement(const SessionUser& user);
 
   void reset_backoff(RequestPart& served_part);
   void handle_success(PartIterator part, Buffer payload);
+  void send_remainder(PartIterator part, const Buffer& payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply, const Buffer& payload);
   // Returns whether the version in `payload` is another than the known one.
   bool record_table_version(const Buffer& payload);
@@ -161,6 +169,7 @@ class VolumeSession final : public ServerLink::User,
   MonotonicTime next_contest_report_time_{};
 
   RequestQueue queue_;
+  SlotAllocator write_slots_;
   // The parts in flight: sent, or waiting for the link, flow_control_ or retry_timer_.
   std::vector<RequestPart> parts_;
   uint64_t bytes_in_flight_ = 0;

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "common/identifiers.h"
+#include "common/write_identity.h"
 
 namespace buddy {
 
@@ -19,13 +21,16 @@ enum class RollbackOutcome : uint64_t {
   kTimedOut = 4,
 };
 
-// Who may use a volume. Each attach entry of its log replaces the whole state.
+// Who may use a volume, and what they may still repeat. An attach entry of its log replaces all but
+// write_records, which attachment/write_history.h maintains.
 struct AttachmentState {
   std::string table;  // See encode_table. Opaque to the store.
   // The number under which the volume is reserved for a deletion or a rollback, or 0.
   uint64_t reservation = 0;
   RollbackOutcome rollback_outcome{};  // Of that reservation.
   Sequence rollback_snapshot = 0;      // Of the rollback that has begun and not ended, or 0.
+  // Oldest first. A write or zeroing entry has at most its own, and an attach entry none.
+  std::vector<WriteRecord> write_records;
 
   bool operator==(const AttachmentState&) const = default;
 };

@@ -7,6 +7,7 @@
 #include "replication/copy_record.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "replication/reconfiguration/writer_evidence.h"
+#include "replication/role/repeated_writes.h"
 #include "replication/role/volume_rights.h"
 #include "replication/wire_codec.h"
 #include "rpc/rights.h"
@@ -628,6 +629,10 @@ void Replica::try_accept_prepare() {
   }
   const Sequence keep_through =
       prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through;
+  if (!can_store_write_records(store)) {
+    received->attachment.write_records.clear();
+    for (LogEntry& entry : received->tail) entry.attachment.write_records.clear();
+  }
   store_skipped_range(store, volume_, {keep_through, prepare.start_sequence});
   store.accept_prepare(volume_, {prepare.epoch, keep_through, prepare.start_sequence,
                                  std::move(received->attachment), std::move(received->tail)});

@@ -32,16 +32,20 @@ bool ReplicaTable::deliver_message(PeerLink& link, const Frame& frame) {
 bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Frame& frame) {
   switch (frame.type) {
     case FrameType::kAppend: {
-      Append append;
-      if (!frame.decode_header(append)) return false;
+      RecordedAppend header;
+      if (!frame.decode_header(header)) return false;
+      const auto& [append, record] = header;
       auto entry = decode_entry(append.entry, std::move(frame.payload));
-      if (entry) get_replica(append.volume).handle_append(*link, append, std::move(*entry));
-      return entry.has_value();
+      if (!entry || (record.length_bytes != 0 && !attach_write_record(*entry, record)))
+        return false;
+      get_replica(append.volume).handle_append(*link, append, std::move(*entry));
+      return true;
     }
     case FrameType::kPrepare: {
       Prepare prepare;
       if (!frame.decode_header(prepare)) return false;
-      auto payload = decode_prepare_payload(frame.payload, prepare.start_sequence);
+      auto payload =
+          decode_prepare_payload(frame.payload, prepare.start_sequence, prepare.write_record_count);
       if (!payload) return false;
       const bool is_candidate = prepare.candidate_incarnation == host_.get_incarnation() ||
                                 is_bug_seeded("fenced_process_accepts_prepare");

@@ -48,9 +48,10 @@ std::optional<AttachmentState> consume_attachment(ByteSpan& remainder) {
                          header.rollback_snapshot};
 }
 
-// The tail follows `prefix`.
-Buffer encode_entries(ByteSpan prefix, const std::deque<LogEntry>& tail) {
-  size_t size_bytes = prefix.size() + tail.size() * sizeof(EntryHeader) + count_data_bytes(tail);
+// The tail lies between `prefix` and `suffix`.
+Buffer encode_entries(ByteSpan prefix, const std::deque<LogEntry>& tail, ByteSpan suffix) {
+  size_t size_bytes =
+      prefix.size() + suffix.size() + tail.size() * sizeof(EntryHeader) + count_data_bytes(tail);
   for (const LogEntry& entry : tail) {
     if (entry.kind != EntryKind::kAttach) continue;
     size_bytes += sizeof(AttachmentHeader) + entry.attachment.table.size();
@@ -61,6 +62,7 @@ Buffer encode_entries(ByteSpan prefix, const std::deque<LogEntry>& tail) {
     cursor = copy_bytes(encode_struct(encode_entry_header(entry)), cursor);
     cursor = copy_bytes(encode_entry_payload(entry).span(), cursor);
   }
+  copy_bytes(suffix, cursor);
   return payload;
 }
 
@@ -113,8 +115,14 @@ std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
                   .data = std::move(data)};
 }
 
+bool attach_write_record(LogEntry& entry, const WriteRecord& record) {
+  entry.attachment.write_records.push_back(record);
+  return (entry.kind == EntryKind::kWrite || entry.kind == EntryKind::kZero) &&
+         entry.attachment.write_records.size() == 1;
+}
+
 Buffer encode_tail(const std::deque<LogEntry>& tail) {
-  return encode_entries({}, tail);
+  return encode_entries({}, tail, {});
 }
 
 std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence) {
@@ -142,18 +150,45 @@ std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence
   return tail;
 }
 
-Buffer encode_prepare_payload(const AttachmentState& attachment, const std::deque<LogEntry>& tail) {
-  return encode_entries(encode_attachment(attachment).span(), tail);
+uint64_t count_write_records(const AttachmentState& attachment, const std::deque<LogEntry>& tail) {
+  uint64_t record_count = attachment.write_records.size();
+  for (const LogEntry& entry : tail) record_count += entry.attachment.write_records.size();
+  return record_count;
 }
 
-std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload,
-                                                     Sequence start_sequence) {
+Buffer encode_prepare_payload(const AttachmentState& attachment, const std::deque<LogEntry>& tail) {
+  std::vector<SequencedRecord> records;
+  for (const WriteRecord& record : attachment.write_records) records.push_back({0, record});
+  for (const LogEntry& entry : tail) {
+    for (const WriteRecord& record : entry.attachment.write_records)
+      records.push_back({entry.sequence, record});
+  }
+  return encode_entries(encode_attachment(attachment).span(), tail,
+                        std::as_bytes(std::span(records)));
+}
+
+std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload, Sequence start_sequence,
+                                                     uint64_t write_record_count) {
   ByteSpan remainder = payload.span();
   std::optional<AttachmentState> attachment = consume_attachment(remainder);
-  if (!attachment) return std::nullopt;
-  auto tail = decode_tail(payload.slice(payload.size() - remainder.size(), remainder.size()),
-                          start_sequence);
+  if (!attachment || write_record_count > remainder.size() / sizeof(SequencedRecord))
+    return std::nullopt;
+  ByteSpan records = remainder.last(write_record_count * sizeof(SequencedRecord));
+  auto tail = decode_tail(
+      payload.slice(payload.size() - remainder.size(), remainder.size() - records.size()),
+      start_sequence);
   if (!tail) return std::nullopt;
+  for (SequencedRecord next; consume_struct(records, next);) {
+    if (next.sequence == 0) {
+      attachment->write_records.push_back(next.record);
+      continue;
+    }
+    const auto entry = std::ranges::lower_bound(*tail, next.sequence, {}, &LogEntry::sequence);
+    if (entry == tail->end() || entry->sequence != next.sequence ||
+        !attach_write_record(*entry, next.record)) {
+      return std::nullopt;
+    }
+  }
   return PreparePayload{std::move(*attachment), std::move(*tail)};
 }
 

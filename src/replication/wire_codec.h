@@ -17,7 +17,10 @@ namespace buddy {
 EntryHeader encode_entry_header(const LogEntry& entry);
 Buffer encode_entry_payload(const LogEntry& entry);
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data);
+// Returns false unless `entry` is a write or a zeroing without a record.
+[[nodiscard]] bool attach_write_record(LogEntry& entry, const WriteRecord& record);
 
+// It omits the write records.
 Buffer encode_tail(const std::deque<LogEntry>& tail);
 // The entries must be consecutive from start_sequence + 1, and within the tail limits. Ascending
 // snapshot entries with lower sequences may precede them.
@@ -28,9 +31,11 @@ struct PreparePayload {
   std::vector<LogEntry> tail;
 };
 
+// For Prepare::write_record_count.
+uint64_t count_write_records(const AttachmentState& attachment, const std::deque<LogEntry>& tail);
 Buffer encode_prepare_payload(const AttachmentState& attachment, const std::deque<LogEntry>& tail);
-std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload,
-                                                     Sequence start_sequence);
+std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload, Sequence start_sequence,
+                                                     uint64_t write_record_count = 0);
 
 struct FillPayload {
   SequenceRanges ranges;

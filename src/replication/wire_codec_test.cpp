@@ -49,6 +49,20 @@ TEST(WireCodecTest, RejectsAnInvalidTable) {
   EXPECT_FALSE(decode_prepare_payload(encode_prepare_payload({.table = "\xff"}, {}), 7));
 }
 
+TEST(WireCodecTest, PrepareCarriesWriteRecords) {
+  const AttachmentState state{.write_records = {{.identity = {.stream = 1}, .length_bytes = 2}}};
+  std::deque<LogEntry> tail = {{8, EntryKind::kZero, 0, 1, {}, state}, {9, EntryKind::kSnapshot}};
+  const Buffer payload = encode_prepare_payload(state, tail);
+  const PreparePayload decoded =
+      decode_prepare_payload(payload, 7, count_write_records(state, tail))
+          .value_or(PreparePayload());
+  EXPECT_EQ(decoded.attachment, state);
+  EXPECT_EQ(decoded.tail.at(0).attachment, state);
+  EXPECT_FALSE(decode_prepare_payload(payload, 7, UINT64_MAX));
+  tail.back().attachment = state;
+  EXPECT_FALSE(decode_prepare_payload(encode_prepare_payload(state, tail), 7, 3));
+}
+
 TEST(WireCodecTest, RejectsATailThatIsTruncatedOrNotConsecutive) {
   const Buffer payload = encode_tail(make_tail());
   EXPECT_FALSE(decode_tail(payload, 6));

@@ -7,6 +7,7 @@
 
 #include "common/identifiers.h"
 #include "common/units.h"
+#include "common/write_identity.h"
 #include "rpc/frame_type.h"
 #include "rpc/server_advice.h"
 
@@ -130,6 +131,12 @@ struct ClientRequest {
   SnapshotSelection snapshots;
   Operation operation{};
   uint32_t flags = 0;
+  WriteIdentity identity;  // For kWrite and kZero.
+  // Of the reply with acknowledged_sequence, and of its request.
+  Epoch acknowledged_epoch{};
+  uint64_t acknowledged_generation = 0;
+  // The generation's guest has the replies to its writes with a lower WriteIdentity::number.
+  uint64_t delivered_number = 0;
 };
 
 enum class ReplyStatus : uint64_t {
@@ -155,8 +162,10 @@ enum class ReplyStatus : uint64_t {
   // A write needs spare space. Its repetitions tell the primary that it still waits, so they must
   // be less than kServerHoldTimeout apart.
   kWaitingForSpace = 9,
-  // Another client may have read the write's range. Retry at once with the reply's read_count.
+  // Another client may have used the write's range. Retry at once with the reply's read_count.
   kReadCountOutdated = 10,
+  // The ByteRange in the payload, a part of the repeated write, has taken effect. Send the rest.
+  kPartlyApplied = 11,
 
   // Final.
 
@@ -175,6 +184,9 @@ enum class ReplyStatus : uint64_t {
   kClientUnreachable = 26,
   // The key of the channel has no right to this request.
   kDenied = 27,
+  // The write may be the repetition of one that has taken effect, or may be new, and the two would
+  // have different results.
+  kAmbiguousWrite = 28,
 };
 
 struct ClientReply {
@@ -190,6 +202,13 @@ struct ClientReply {
   // The part of a recent write's server_time that the network to the buddy took.
   Duration buddy_round_trip{};
   ServerAdvice advice;  // For a write, that of both members.
+};
+
+struct ByteRange {
+  uint64_t offset_bytes = 0;
+  uint64_t length_bytes = 0;
+
+  uint64_t get_end_bytes() const { return offset_bytes + length_bytes; }
 };
 
 struct ReservationReport {

@@ -90,6 +90,13 @@ struct Append {
   MonotonicTime send_time{};
 };
 
+// The Append of an entry with a WriteRecord. Since kVersion8.
+struct RecordedAppend {
+  static constexpr FrameType kType = FrameType::kAppend;
+  Append append;
+  WriteRecord record;  // Absent if length_bytes is 0.
+};
+
 struct AppendReply {
   static constexpr FrameType kType = FrameType::kAppendReply;
   VolumeId volume{};
@@ -127,7 +134,7 @@ struct Watermark {
 };
 
 // The payload is the AttachmentState as of start_sequence, and the tail: for each entry, its
-// EntryHeader and its payload.
+// EntryHeader and its payload. An array of SequencedRecord follows.
 struct Prepare {
   static constexpr FrameType kType = FrameType::kPrepare;
   VolumeId volume{};
@@ -142,6 +149,12 @@ struct Prepare {
   RestorePoint restore_point;  // From the grant.
   // From the grant. Only this process accepts, so no two copies of a store join one epoch.
   uint64_t candidate_incarnation = 0;
+  uint64_t write_record_count = 0;  // 0 before kVersion8.
+};
+
+struct SequencedRecord {
+  Sequence sequence = 0;  // Of its tail entry, or 0 for a record of the AttachmentState.
+  WriteRecord record;
 };
 
 enum class PrepareOutcome : uint64_t {

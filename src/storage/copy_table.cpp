@@ -1,5 +1,7 @@
 #include "storage/copy_table.h"
 
+#include "attachment/write_history.h"
+
 namespace buddy::storage {
 namespace {
 
@@ -30,10 +32,34 @@ void describe_text(OperationCode code, VolumeId volume, std::string_view text, C
   }
 }
 
+constexpr std::array kWriteRecordCodes = {kAddWriteRecord, kContinueWriteRecord,
+                                          kFinishWriteRecord};
+using WriteRecordArguments = std::array<decltype(Operation::arguments), kWriteRecordCodes.size()>;
+
+void describe_write_records(VolumeId volume, const AttachmentState& attachment, Changes& changes) {
+  for (const WriteRecord& record : attachment.write_records) {
+    const auto arguments = std::bit_cast<WriteRecordArguments>(record);
+    for (size_t index = 0; index < arguments.size(); ++index) {
+      changes.push_back(
+          {{.code = kWriteRecordCodes[index], .volume = volume, .arguments = arguments[index]}});
+    }
+  }
+}
+
+bool apply_write_record(const Operation& operation, std::vector<WriteRecord>& records) {
+  if (operation.code == kAddWriteRecord) records.emplace_back();
+  if (records.empty()) return false;
+  auto arguments = std::bit_cast<WriteRecordArguments>(records.back());
+  arguments[to_integer(operation.code) - to_integer(kAddWriteRecord)] = operation.arguments;
+  records.back() = std::bit_cast<WriteRecord>(arguments);
+  return true;
+}
+
 void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
                          const AttachmentState& attachment, Changes& changes) {
   changes.push_back(make_change(code, volume, sequence));
   describe_text(kAppendAttachmentTable, volume, attachment.table, changes);
+  describe_write_records(volume, attachment, changes);
   if (attachment.rollback_snapshot != 0)
     changes.push_back(make_change(kSetRollbackSnapshot, volume, attachment.rollback_snapshot));
   if (attachment.reservation == 0 && attachment.rollback_outcome == RollbackOutcome::kNone) return;
@@ -41,7 +67,7 @@ void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
                                 to_integer(attachment.rollback_outcome)));
 }
 
-// The target of the operations that follow kAppendAttach or kResetTail.
+// The target of the operations that follow an entry or kResetTail.
 AttachmentState& get_last_attachment(CopyState& state) {
   return state.tail.empty() ? state.attachment : state.tail.back().attachment;
 }
@@ -80,9 +106,9 @@ void describe_entry(VolumeId volume, LogEntry entry, Changes& changes) {
       return changes.push_back(make_change(kAppendSnapshot, volume, entry.sequence));
     case EntryKind::kZero:
     case EntryKind::kDamaged:
-      return changes.push_back(
-          make_change(entry.kind == EntryKind::kZero ? kAppendZero : kAppendDamaged, volume,
-                      entry.sequence, entry.first_block, entry.block_count));
+      changes.push_back(make_change(entry.kind == EntryKind::kZero ? kAppendZero : kAppendDamaged,
+                                    volume, entry.sequence, entry.first_block, entry.block_count));
+      break;
     case EntryKind::kWrite:
       changes.push_back(
           make_change(kAppendWrite, volume, entry.sequence, entry.first_block, entry.block_count));
@@ -91,6 +117,7 @@ void describe_entry(VolumeId volume, LogEntry entry, Changes& changes) {
         changes.push_back(make_change(kDamageTailBlock, volume, block));
       }
   }
+  describe_write_records(volume, entry.attachment, changes);
 }
 
 Change describe_extent(VolumeId volume, Extent extent) {
@@ -284,6 +311,10 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kSetRollbackSnapshot:
       get_last_attachment(state).rollback_snapshot = first;
       return true;
+    case kAddWriteRecord:
+    case kContinueWriteRecord:
+    case kFinishWriteRecord:
+      return apply_write_record(operation, get_last_attachment(state).write_records);
     case kClearSnapshots:
       if (!state.snapshots.empty()) ++deleted_blocks_;
       state.snapshots.clear();
@@ -336,8 +367,9 @@ void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
   CopyState& state = copy.state;
   for (; state.watermark < watermark && !state.tail.empty(); ++state.watermark) {
     const LogEntry& entry = state.tail.front();
+    apply_write_entry(state.attachment, entry.attachment);
     if (entry.kind == EntryKind::kAttach) {
-      state.attachment = entry.attachment;
+      apply_attach_entry(state.attachment, entry.attachment);
     } else if (entry.kind == EntryKind::kSnapshot) {
       add_snapshot(state, entry.sequence);
     } else if (entry.kind == EntryKind::kZero) {

@@ -131,7 +131,7 @@ bool Operation::is_valid() const {
     case OperationCode::kPutZero:
       return is_valid_range(kMaxVolumeBlocks);
     default:
-      return code <= OperationCode::kSetRollbackSnapshot;
+      return code <= OperationCode::kFinishWriteRecord;
   }
 }
 

@@ -173,6 +173,10 @@ enum class OperationCode : uint16_t {
   // These two have the same target as kSetAttachReservation.
   kAppendAttachmentTable,  // text_bytes bytes of text
   kSetRollbackSnapshot,    // sequence
+  // Since version 6, with the same target: the three thirds of a further WriteRecord.
+  kAddWriteRecord,
+  kContinueWriteRecord,
+  kFinishWriteRecord,
 };
 
 enum class Truncation : uint64_t {

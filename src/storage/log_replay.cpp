@@ -246,7 +246,9 @@ std::map<VolumeId, Truncation> LogReplay::list_truncations() const {
     using enum OperationCode;
     if (operation.code == kAdvanceWatermark || !all_copies.contains(operation.volume)) continue;
     const auto entry = truncations.emplace(operation.volume, Truncation::kOnlyWrites).first;
-    if (operation.code != kAppendWrite && operation.code != kAppendZero)
+    const bool is_record =
+        operation.code >= kAddWriteRecord && operation.code <= kFinishWriteRecord;
+    if (operation.code != kAppendWrite && operation.code != kAppendZero && !is_record)
       entry->second = Truncation::kAnyChange;
   }
   return truncations;

@@ -59,7 +59,7 @@ struct LogEntry {
   uint64_t first_block = 0;
   uint64_t block_count = 0;
   Buffer data;                 // kWrite: block_count whole blocks.
-  AttachmentState attachment;  // kAttach.
+  AttachmentState attachment;  // kAttach. kWrite and kZero may have one of its write_records.
   // kWrite: the volume blocks, ascending, whose part of `data` was lost and must not be used.
   // Applying the entry stores them as damaged. Only recovery and accept_prepare set this.
   std::vector<uint64_t> damaged_blocks;

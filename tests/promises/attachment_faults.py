@@ -41,8 +41,6 @@ from private_network import ROUTER_ADDRESS, run_tool
 from recorders import PROGRESS_TIMEOUT_SECONDS, pause_recorders, stop_recorders, wait_for_results
 from testbed import GATEWAY_HOSTS
 
-# Within a block, so that both shared writers change it.
-SHARED_BOUNDARY_SECTOR = 36
 GUEST_ARGUMENTS = ("--reconnect-delay", FENCED_RECONNECT_SECONDS)
 
 
@@ -287,14 +285,13 @@ def lose_state_after_detach(testbed):
 
 @register_combined_fault
 def share_volumes(testbed):
-    """Two shared writers on different hosts and a reader see each other. Then one is detached."""
-    def start_writers(gateway, *sectors):
-        return start_guests(testbed, volumes, gateway, *GUEST_ARGUMENTS, "--shared", *sectors,
-                            mode="shared")
+    """Two shared writers on different hosts write the same sectors. Then one is detached."""
+    def start_writers(gateway):
+        return start_guests(testbed, volumes, gateway, *GUEST_ARGUMENTS, "--shared", mode="shared")
 
     with run_hosts(testbed) as (volumes, gateways), fail_nodes_in_background(testbed, volumes):
-        first_writers = start_writers(gateways[0], 0, SHARED_BOUNDARY_SECTOR)
-        second_writers = start_writers(gateways[1], SHARED_BOUNDARY_SECTOR, 1 << 32)
+        first_writers = start_writers(gateways[0])
+        second_writers = start_writers(gateways[1])
         readers = [Guest(testbed, volume, gateways[0], front_end, "--standby", "--read-only",
                          mode="read-only").start()
                    for volume, front_end in zip(volumes, choose_front_ends(testbed))]

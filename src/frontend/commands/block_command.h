@@ -41,6 +41,9 @@ struct BlockRequest {
   // CommandExecutor sets these two at the request's arrival. The second is the volume's total.
   MonotonicTime arrival_time{};
   Duration initial_throttled_time{};
+  // Of a modification. If the front end leaves it empty, its client may repeat requests
+  // unannounced.
+  WriteIdentity identity;
 };
 
 // Whether the two must take effect in their order of arrival.
@@ -79,6 +82,8 @@ class CommandConnection : public PeerConnection {
   virtual bool is_accepting_input() const = 0;
   // Of replies that the client has not taken.
   virtual size_t get_unsent_bytes() const = 0;
+  // The further ones that the operating system holds.
+  virtual size_t get_kernel_queue_bytes() const { return 0; }
   // Calls CommandExecutor::handle_input, and then pushes further commands. Not from inside either.
   virtual void resume_input() = 0;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
+
 namespace buddy {
 namespace {
 
@@ -9,6 +11,7 @@ namespace {
 constexpr Duration kRateWindowDuration = 250ms;
 constexpr uint64_t kMinPartBytes = 64 * kKiB;
 constexpr Duration kWindowStallTimeout = 1s;
+constexpr Duration kDeliveryCheckInterval = 100ms;
 
 Result<BufferList> add_empty_data(const Result<>& result) {
   return result.map([] { return BufferList(); });
@@ -22,6 +25,16 @@ AttachedVolume::Callback<BufferList> prepend_parts(const BlockCommand& command,
     if (result) result->insert(result->begin(), parts->pieces->begin(), parts->pieces->end());
     callback(std::move(result));
   };
+}
+
+bool needs_digest(const BlockRequest& request, const ConnectionGroup& group) {
+  return request.is_modification() && request.identity == WriteIdentity() && group.attachment &&
+         group.attachment->role() == proto::Attachment::SHARED_WRITER;
+}
+
+uint64_t compute_digest(const BlockRequest& request, const Buffer& payload) {
+  const std::array range = {request.offset_bytes, request.length_bytes};
+  return compute_checksum(payload.span(), compute_checksum(encode_struct(range))) | 1;
 }
 
 }  // namespace
@@ -38,6 +51,10 @@ CommandExecutor::CommandExecutor(GatewayContext& context, ExportHandle& handle,
       stall_timer_(runtime_.create_timer([this] {
         is_allocation_stalled_ = true;
         connection_.resume_input();
+      })),
+      delivery_timer_(runtime_.create_timer([this] {
+        if (connection_.is_open() && !try_confirm_delivery(/*is_idle=*/true))
+          delivery_timer_->start(kDeliveryCheckInterval);
       })) {}
 
 void CommandExecutor::handle_input() {
@@ -56,6 +73,12 @@ bool CommandExecutor::must_await_rate_window(const BlockRequest& request) {
 void CommandExecutor::push_command(BlockRequest request, Buffer payload) {
   request.arrival_time = runtime_.get_time();
   request.initial_throttled_time = handle_.get_volume().get_info().throttled_time;
+  if (delivery_timer_->is_started()) try_confirm_delivery(/*is_idle=*/false);
+  if (needs_digest(request, handle_.get_group())) {
+    request.identity.digest = compute_digest(request, payload);
+    request.identity.is_digest_reported =
+        reported_digests_.contains(request.identity.digest) ? 1 : 0;
+  }
   const bool may_be_due = queue_.is_empty() || !request.is_allocating();
   queue_.push({request, std::move(payload)});
   if (may_be_due) execute_due_commands();
@@ -94,6 +117,18 @@ void CommandExecutor::finish_request(RateWindow& window, uint64_t transfer_bytes
 void CommandExecutor::watch_allocating_window() {
   if (is_allocation_stalled_ || stall_timer_->is_started()) return;
   if (is_rate_window_full(allocating_window_)) stall_timer_->start(kWindowStallTimeout);
+}
+
+// A peer that closes discards its queue, and another connection's replies may be lost.
+bool CommandExecutor::try_confirm_delivery(bool is_idle) {
+  const ConnectionGroup& group = handle_.get_group();
+  if (has_outstanding_requests() || !queue_.is_empty() || group.is_broken ||
+      group.connections.size() != 1 || connection_.get_unsent_bytes() > 0 ||
+      connection_.get_kernel_queue_bytes() > 0 || connection_.has_peer_closed()) {
+    return false;
+  }
+  handle_.get_volume().confirm_delivery(is_idle);
+  return true;
 }
 
 void CommandExecutor::execute_due_commands() {
@@ -181,17 +216,15 @@ void CommandExecutor::submit_command(const BlockCommand& command) {
 
 void CommandExecutor::submit_modification(const BlockCommand& command, uint64_t length_bytes,
                                           AttachedVolume::Callback<void> callback) {
-  AttachedVolume& volume = handle_.get_volume();
-  const uint64_t offset_bytes = command.get_next_offset_bytes();
-  if (command.request.operation == BlockOperation::kWrite) {
-    return volume.write(offset_bytes, command.payload.slice(command.split_bytes, length_bytes),
-                        std::move(callback));
-  }
-  if (command.request.operation == BlockOperation::kProvision) {
-    return volume.provision_zeroes(offset_bytes, length_bytes, std::move(callback));
-  }
+  const BlockOperation operation = command.request.operation;
   // A trim could be rounded inward, but clients are simpler if the whole range reads as zero.
-  volume.write_zeroes(offset_bytes, length_bytes, std::move(callback));
+  IdentifiedWrite write{.offset_bytes = command.get_next_offset_bytes(),
+                        .length_bytes = length_bytes,
+                        .is_deallocating = operation == BlockOperation::kDeallocate,
+                        .identity = command.request.identity};
+  if (operation == BlockOperation::kWrite)
+    write.data = command.payload.slice(command.split_bytes, length_bytes);
+  handle_.get_volume().write_identified(std::move(write), std::move(callback));
 }
 
 void CommandExecutor::finish_submitted(std::list<BlockRequest>::iterator request,
@@ -220,7 +253,10 @@ void CommandExecutor::report_result(const BlockRequest& request, Result<BufferLi
     if (connection_.is_open()) ++counters_.aborted_connection_count;
     handle_.abort_connections(error.message);
     connection_.close_with_error(error.message);
+  } else if (error.code == ErrorCode::kIoError) {
+    reported_digests_.insert(request.identity.digest);
   }
+  if (request.identity.digest != 0) delivery_timer_->start(kDeliveryCheckInterval);
   handlers_.on_finished(request, std::move(result));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "frontend/commands/command_queue.h"
 #include "frontend/gateway_context.h"
@@ -63,6 +64,8 @@ class CommandExecutor {
   void start_request(RateWindow& window, uint64_t transfer_bytes);
   void finish_request(RateWindow& window, uint64_t transfer_bytes);
   void watch_allocating_window();
+  // Returns false unless the client has taken the replies to all of its writes.
+  bool try_confirm_delivery(bool is_idle);
   void execute_due_commands();
   // A command is throttled while it waits for its rate window or has parts left.
   ExecutionStatus try_execute_command(BlockCommand& command);
@@ -85,12 +88,15 @@ class CommandExecutor {
   const Handlers handlers_;
   CommandQueue queue_;
   std::list<BlockRequest> submitted_requests_;
+  std::set<uint64_t> reported_digests_;  // Of the writes that have failed as ambiguous.
   RateWindow allocating_window_;
   RateWindow other_window_;
   bool is_waiting_for_rate_window_ = false;
   // allocating_window_ is full and makes no progress, so later input may have to overtake it.
   bool is_allocation_stalled_ = false;
   const std::unique_ptr<Timer> stall_timer_;
+  // Runs from the result of a write with a digest, until the primary is told of its delivery.
+  const std::unique_ptr<Timer> delivery_timer_;
 };
 
 }  // namespace buddy

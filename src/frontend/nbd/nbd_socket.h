@@ -68,7 +68,7 @@ class NbdSocket final : public CommandConnection {
   bool has_peer_hung_up() const override { return !is_open() || stream_->has_peer_hung_up(); }
   bool is_disconnecting() const override { return is_input_paused_; }
   size_t get_unsent_bytes() const override { return is_open() ? stream_->get_unsent_bytes() : 0; }
-  size_t get_kernel_queue_bytes() const {
+  size_t get_kernel_queue_bytes() const override {
     return is_open() ? stream_->get_kernel_queue_bytes() : 0;
   }
   // The bytes that have arrived, and those that the operating system has accepted for sending.

@@ -43,25 +43,42 @@ std::optional<std::vector<uint16_t>> InflightQueue::recover_heads(uint16_t used_
   }
   std::vector<std::pair<uint64_t, uint16_t>> ordered_heads;
   for (size_t head = 0; head < entries_.size(); ++head) {
+    const uint64_t order = load_shared(entries_[head].order);
+    // The servers may also have the record of a request that has completed.
+    next_order_ = std::max(next_order_, order + 1);
     if (load_shared(entries_[head].is_inflight) == 0) continue;
-    ordered_heads.emplace_back(load_shared(entries_[head].order), head);
+    ordered_heads.emplace_back(order, head);
+    identities_[head] = {.number = order, .slot = load_shared(entries_[head].slot)};
+    slots_->reserve_slot(identities_[head].slot);
   }
+  if (!ordered_heads.empty()) stream_ = load_shared(header_->stream);
   std::ranges::sort(ordered_heads);
   std::vector<uint16_t> heads;
-  for (const auto& [order, head] : ordered_heads) {
-    heads.push_back(head);
-    next_order_ = order + 1;
-  }
+  heads.reserve(ordered_heads.size());
+  for (const auto& [order, head] : ordered_heads) heads.push_back(head);
   return heads;
 }
 
 void InflightQueue::mark_initialized() {
+  store_shared(header_->stream, stream_);
   store_shared(header_->version, kLayoutVersion);
 }
 
-void InflightQueue::record_start(uint16_t head) {
-  store_shared(entries_[head].order, next_order_++);
+void InflightQueue::record_start(uint16_t head, bool is_new) {
+  identities_[head] = {.number = next_order_++, .slot = is_new ? slots_->allocate_slot() : 0};
+  store_shared(entries_[head].order, identities_[head].number);
+  store_shared(entries_[head].slot, identities_[head].slot);
   store_shared(entries_[head].is_inflight, 1);
+}
+
+WriteIdentity InflightQueue::get_identity(uint16_t head, Runtime& runtime) {
+  if (stream_ == 0) {
+    stream_ = runtime.generate_random() | 1;
+    store_shared(header_->stream, stream_);
+  }
+  WriteIdentity identity = identities_[head];
+  if (identity.slot != 0) identity.stream = stream_;
+  return identity;
 }
 
 void InflightQueue::begin_completion(uint16_t head) {
@@ -71,6 +88,7 @@ void InflightQueue::begin_completion(uint16_t head) {
 void InflightQueue::finish_completion(uint16_t head, uint16_t used_index) {
   store_shared(entries_[head].is_inflight, 0);
   store_shared(header_->used_index, used_index);
+  slots_->release_slot(std::exchange(identities_[head].slot, 0));
 }
 
 Result<FileDescriptor> InflightRegion::create_file(InflightDescription& description) {
@@ -95,7 +113,25 @@ Result<> InflightRegion::map_file(GuestMemory& memory, const InflightDescription
   RETURN_IF_ERROR(mapping);
   description_ = description;
   mapping_ = std::move(*mapping);
+  reserve_inflight_slots();
   return {};
+}
+
+InflightQueue::Header* InflightRegion::get_header(uint32_t index) const {
+  return reinterpret_cast<InflightQueue::Header*>(mapping_->get_bytes().data() +
+                                                  index * get_queue_bytes(description_));
+}
+
+void InflightRegion::reserve_inflight_slots() {
+  slots_ = std::make_shared<SlotAllocator>();
+  for (uint32_t index = 0; index < description_.queue_count; ++index) {
+    InflightQueue::Header* header = get_header(index);
+    if (load_shared(header->version) == 0) continue;
+    for (const auto& entry :
+         std::span(reinterpret_cast<InflightQueue::Entry*>(header + 1), description_.queue_size)) {
+      if (load_shared(entry.is_inflight) != 0) slots_->reserve_slot(load_shared(entry.slot));
+    }
+  }
 }
 
 Result<InflightQueue> InflightRegion::get_queue(uint32_t index, uint32_t queue_size) const {
@@ -104,9 +140,9 @@ Result<InflightQueue> InflightRegion::get_queue(uint32_t index, uint32_t queue_s
                       "queue {} of size {} is outside the inflight region's {} queues of size {}",
                       index, queue_size, description_.queue_count, description_.queue_size);
   }
-  auto* header = reinterpret_cast<InflightQueue::Header*>(mapping_->get_bytes().data() +
-                                                          index * get_queue_bytes(description_));
-  return InflightQueue(*header, {reinterpret_cast<InflightQueue::Entry*>(header + 1), queue_size});
+  InflightQueue::Header* header = get_header(index);
+  return InflightQueue(*header, {reinterpret_cast<InflightQueue::Entry*>(header + 1), queue_size},
+                       slots_);
 }
 
 }  // namespace buddy::vhost_user

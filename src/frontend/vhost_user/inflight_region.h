@@ -2,12 +2,16 @@
 
 // The record of the requests that have been taken from a ring and not completed. The front end
 // keeps its file, so that the next gateway process can execute them again. The ring alone cannot
-// tell, because requests complete in any order. The layout is the specification's for split rings.
+// tell, because requests complete in any order. The layout is the specification's for split rings,
+// whose unused fields hold what identifies each request to the servers.
 
 #include <optional>
 #include <vector>
 
+#include "common/slot_allocator.h"
+#include "common/write_identity.h"
 #include "frontend/vhost_user/guest_memory.h"
+#include "runtime/runtime.h"
 
 namespace buddy::vhost_user {
 
@@ -15,12 +19,12 @@ namespace buddy::vhost_user {
 inline constexpr uint32_t kMaxQueueCount = 120;
 inline constexpr uint32_t kMaxQueueSize = 1024;
 
-// One queue's part. The front end can change it, so only `recover_heads` reads it. Every `head` is
-// below the queue's size.
+// One queue's part. The front end can change it, so it is read only when the queue starts. Every
+// `head` is below the queue's size.
 class InflightQueue {
  public:
   struct Header {
-    uint64_t features;
+    uint64_t stream;   // See WriteIdentity. 0 until it is needed.
     uint16_t version;  // 0 until the queue has been started.
     uint16_t entry_count;
     uint16_t last_head;   // Of the completion that is being published, or of the last one.
@@ -30,20 +34,28 @@ class InflightQueue {
   struct Entry {
     uint8_t is_inflight;
     uint8_t padding[5];
-    uint16_t next_head;  // Unused, because each completion is published by itself.
+    uint16_t slot;  // See WriteIdentity. 0 if the request has none.
     uint64_t order;
   };
 
   // Of a stopped queue. Call no method.
   InflightQueue() = default;
-  InflightQueue(Header& header, std::span<Entry> entries) : header_(&header), entries_(entries) {}
+  // `slots` is shared by the region's queues.
+  InflightQueue(Header& header, std::span<Entry> entries, std::shared_ptr<SlotAllocator> slots)
+      : header_(&header),
+        entries_(entries),
+        slots_(std::move(slots)),
+        identities_(entries.size()) {}
 
   // Returns the heads in flight, oldest first, or nothing before the first mark_initialized.
   // `used_index` is the used ring's.
   std::optional<std::vector<uint16_t>> recover_heads(uint16_t used_index);
 
   void mark_initialized();
-  void record_start(uint16_t head);
+  // Without `is_new`, another host has begun the request, under an identity that is unknown here.
+  void record_start(uint16_t head, bool is_new);
+  void record_repetition(uint16_t head) { identities_[head].is_repeated = 1; }
+  WriteIdentity get_identity(uint16_t head, Runtime& runtime);
   // The used ring's index is raised between these two.
   void begin_completion(uint16_t head);
   void finish_completion(uint16_t head, uint16_t used_index);
@@ -51,6 +63,9 @@ class InflightQueue {
  private:
   Header* header_ = nullptr;
   std::span<Entry> entries_;
+  std::shared_ptr<SlotAllocator> slots_;
+  std::vector<WriteIdentity> identities_;  // By head, without the stream.
+  uint64_t stream_ = 0;
   uint64_t next_order_ = 0;
 };
 
@@ -69,8 +84,13 @@ class InflightRegion {
   const InflightDescription& get_description() const { return description_; }
 
  private:
+  InflightQueue::Header* get_header(uint32_t index) const;
+  // A queue that starts first must not take the slot of a request of another.
+  void reserve_inflight_slots();
+
   InflightDescription description_;
   std::unique_ptr<SharedMapping> mapping_;
+  std::shared_ptr<SlotAllocator> slots_;
 };
 
 }  // namespace buddy::vhost_user

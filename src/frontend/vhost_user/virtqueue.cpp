@@ -44,7 +44,7 @@ void Virtqueue::recover_inflight_heads() {
   if (!heads) used_ring_.check_migrated_memory(load_shared(available_ring_->idx));
   if (!heads && !is_bug_seeded("used_ring_record_is_ignored")) {
     heads = used_ring_.read_recorded_heads(load_shared(available_ring_->idx));
-    for (const uint16_t head : *heads) inflight_record_.record_start(head);
+    for (const uint16_t head : *heads) inflight_record_.record_start(head, /*is_new=*/false);
     if (heads->empty()) heads.reset();
   }
   inflight_record_.mark_initialized();
@@ -101,6 +101,7 @@ std::optional<DescriptorChain> Virtqueue::take_chain(bool may_take_new) {
   while (!repeated_heads_.empty()) {
     const uint16_t head = repeated_heads_.front();
     repeated_heads_.pop_front();
+    inflight_record_.record_repetition(head);
     Result<DescriptorChain> chain = read_descriptor_chain(memory_, descriptors_, head);
     if (chain) return std::move(*chain);
     remove_inflight_head(head);
@@ -140,7 +141,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_new_chain() {
   if (!head) return std::nullopt;
   Result<DescriptorChain> chain = read_descriptor_chain(memory_, descriptors_, *head);
   RETURN_IF_ERROR(chain);
-  inflight_record_.record_start(*head);
+  inflight_record_.record_start(*head, /*is_new=*/true);
   add_inflight_head(*head);
   used_ring_.set_available_event(++available_index_);
   return std::move(*chain);

@@ -59,6 +59,10 @@ class Virtqueue {
   // Have take_chain return requests in flight again, the second in their original order.
   void repeat_chain(uint16_t head) { repeated_heads_.push_back(head); }
   void repeat_inflight_chains();
+  // `head` is in flight.
+  WriteIdentity get_write_identity(uint16_t head, Runtime& runtime) {
+    return inflight_record_.get_identity(head, runtime);
+  }
   void complete_chain(uint16_t head, uint32_t written_bytes);
   // Interrupts the guest if it awaits one of the completions since the last call.
   void notify_guest();

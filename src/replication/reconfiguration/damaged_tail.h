@@ -12,6 +12,7 @@
 #include <deque>
 #include <tuple>
 
+#include "attachment/write_history.h"
 #include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 #include "rpc/peer_messages.h"
@@ -50,7 +51,9 @@ inline ProposedLog make_proposed_log(const CopyState& copy) {
     if (entry.sequence > log.start_sequence || entry.kind == EntryKind::kSnapshot) {
       log.tail.push_back(entry);
     } else if (entry.kind == EntryKind::kAttach) {
-      log.attachment = entry.attachment;
+      apply_attach_entry(log.attachment, entry.attachment);
+    } else {
+      apply_write_entry(log.attachment, entry.attachment);
     }
   }
   return log;
@@ -90,12 +93,14 @@ inline Buffer encode_tail_repair(const CopyState& other_copy, const Prepare& pre
 inline bool try_repair_tail(Store& store, VolumeId volume, const Buffer& payload) {
   const CopyState& copy = *store.find_copy(volume);
   auto tail = decode_tail(payload, copy.watermark);
+  if (payload.empty() || !tail || tail->size() != copy.tail.size()) return false;
+  for (size_t index = 0; index < tail->size(); ++index)
+    (*tail)[index].attachment.write_records = copy.tail[index].attachment.write_records;
   const auto get_header = [](const LogEntry& entry) {
     return std::tie(entry.sequence, entry.kind, entry.first_block, entry.block_count,
                     entry.attachment);
   };
-  if (payload.empty() || !tail ||
-      !std::ranges::equal(*tail, copy.tail, {}, get_header, get_header) ||
+  if (!std::ranges::equal(*tail, copy.tail, {}, get_header, get_header) ||
       !store.can_write(copy.tail_bytes)) {
     return false;
   }

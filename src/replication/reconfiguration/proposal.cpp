@@ -106,7 +106,9 @@ void Proposal::advance() {
 
 void Proposal::send_prepare() {
   const CopyState& copy = *host_.get_store().find_copy(volume_);
-  const ProposedLog log = make_proposed_log(copy);
+  ProposedLog log = make_proposed_log(copy);
+  if (is_bug_seeded("prepare_omits_attachment")) log.attachment = {};
+  if (is_bug_seeded("prepare_omits_write_records")) log.attachment.write_records.clear();
   sent_session_ = link_->get_session();
   const Sequence keep_through =
       is_bug_seeded("prepare_ignores_keep_through") ? 0 : grant_.keep_through();
@@ -120,10 +122,9 @@ void Proposal::send_prepare() {
               .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
               .has_complete_member = static_cast<uint16_t>(has_complete_member_),
               .restore_point = decode_restore_point(grant_),
-              .candidate_incarnation = grant_.candidate_incarnation()},
-      encode_prepare_payload(
-          is_bug_seeded("prepare_omits_attachment") ? AttachmentState() : log.attachment,
-          log.tail));
+              .candidate_incarnation = grant_.candidate_incarnation(),
+              .write_record_count = count_write_records(log.attachment, log.tail)},
+      encode_prepare_payload(log.attachment, log.tail));
 }
 
 void Proposal::send_commit() {

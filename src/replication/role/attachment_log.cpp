@@ -36,6 +36,7 @@ void report_gateways(ReplicaHost& host, VolumeId volume, const proto::Attachment
 AttachmentLog::AttachmentLog(PrimaryLog& log, const std::string& inherited_table) : log_(log) {
   if (const LogEntry* entry = find_last_attach_entry(log.get_copy())) sequence_ = entry->sequence;
   AttachmentState state = get_newest_attachment_state(log.get_copy());
+  state.write_records = {};
   if (state.table.empty()) state.table = inherited_table;
   load_state(std::move(state));
 }

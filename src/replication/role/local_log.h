@@ -6,6 +6,7 @@
 #include "replication/disk_scheduler.h"
 #include "replication/repair/damage_tracker.h"
 #include "replication/replica_host.h"
+#include "replication/role/repeated_writes.h"
 
 namespace buddy {
 
@@ -42,6 +43,9 @@ class LocalLog {
         flow_.start_operation(get_scheduled_bytes(entry.kind, entry.block_count));
     if (entry.kind == EntryKind::kDamaged)
       host_.get_damage_tracker().record_damage(volume_, list_damaged_blocks(entry));
+    // The primary's store may have got its format first.
+    std::vector<WriteRecord>& records = entry.attachment.write_records;
+    if (!records.empty() && !can_store_write_records(store_)) records.clear();
     const uint64_t data_bytes = entry.data.size();
     store_.append_entry(volume_, std::move(entry));
     if (data_bytes > 0) host_.record_stored_write(volume_, data_bytes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/log.h"
 #include "common/seeded_bug.h"
 #include "health/stall_bound.h"
 #include "replication/block_range.h"
@@ -83,18 +84,25 @@ void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
     return send_refusal(request, status);
   }
+  if (request.header.delivered_number != 0 && request.header.generation != 0 &&
+      gate_.check_access(request) == ReplyStatus::kOk) {
+    ambiguity_detector_.record_delivery(request.header);
+  }
   if (is_control_operation(request.header.operation))
     return handle_control_request(std::move(request));
   if ((request.header.flags & kPollingFlag) != 0) log_.start_polling();
   // A snapshot never changes, so even a deposed primary has its content right.
   if (request.header.snapshots.selected != 0) return start_query({std::move(request)});
-  if (is_query(request.header.operation)) {
-    if (!barrier_.must_hold_read(get_block_range(request.header), barrier_.get_hold_count()))
-      return admit_query(std::move(request));
-    return held_queries_.push_back({std::move(request), barrier_.get_hold_count()});
-  }
+  if (barrier_.must_hold_request(request.header, barrier_.get_hold_count()))
+    return held_requests_.push_back({std::move(request), barrier_.get_hold_count()});
+  admit_request(std::move(request));
+  admit_held_requests();
+}
+
+void Primary::admit_request(PendingRequest request) {
+  if (is_query(request.header.operation)) return admit_query(std::move(request));
   merge_cache_.acquire(request.header);
-  if (append_queue_.empty() && try_append(request)) return admit_held_queries();
+  if (append_queue_.empty() && try_append(request)) return;
   const bool is_zeroing = request.header.operation == Operation::kZero;
   append_queue_.push_back(std::move(request));
   if (is_zeroing) append_zeroings();
@@ -116,7 +124,7 @@ void Primary::handle_store_progress() {
 }
 
 size_t Primary::count_requests() const {
-  return append_queue_.size() + held_queries_.size() + commit_queue_.size() + queries_.size() +
+  return append_queue_.size() + held_requests_.size() + commit_queue_.size() + queries_.size() +
          unconfirmed_replies_.size();
 }
 
@@ -250,23 +258,25 @@ void Primary::report_contested_volume(VolumeId volume) {
 }
 
 void Primary::admit_query(PendingRequest request) {
-  const BlockRange range = get_block_range(request.header);
-  barrier_.record_read(request.header.generation, range, attachments_.get_writable_generations());
-  const LogEntry* entry = find_last_overlapping_entry(log_.get_copy(), range);
+  barrier_.record_request(request.header, attachments_.get_writable_generations());
+  const LogEntry* entry =
+      find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
   Waiter waiter{std::move(request), log_.request_confirmation()};
   if (entry == nullptr || is_bug_seeded("read_ignores_uncommitted_entries"))
     return start_query(std::move(waiter));
   wait_for_commit({std::move(waiter), entry->sequence});
 }
 
-void Primary::admit_held_queries() {
-  for (auto query = held_queries_.begin(); query != held_queries_.end();) {
-    if (barrier_.must_hold_read(get_block_range(query->request.header), query->hold_count)) {
-      ++query;
+void Primary::admit_held_requests() {
+  for (auto held = held_requests_.begin(); held != held_requests_.end();) {
+    if (barrier_.must_hold_request(held->request.header, held->hold_count)) {
+      ++held;
       continue;
     }
-    admit_query(std::move(query->request));
-    query = held_queries_.erase(query);
+    const bool may_end_hold = is_modification(held->request.header.operation);
+    admit_request(std::move(held->request));
+    held = held_requests_.erase(held);
+    if (may_end_hold) held = held_requests_.begin();
   }
 }
 
@@ -284,7 +294,7 @@ void Primary::advance_queues() {
     report_gateways(host_, log_.get_volume(), attachments_.get_table());
   }
   lineage_.advance();
-  admit_held_queries();
+  admit_held_requests();
 }
 
 // Zeroings overtake a write that lacks space. A client sends no overlapping requests at once, and
@@ -301,6 +311,7 @@ bool Primary::try_append(PendingRequest& request) {
   if (hold_.get_id() != 0 && !is_bug_seeded("hold_admits_writes")) return false;
   const ClientRequest& header = request.header;
   std::optional<ReplyStatus> status = gate_.check_request(request);
+  if (status == ReplyStatus::kOk && try_answer_repetition(request)) return true;
   if (status == ReplyStatus::kOk) status = merge_cache_.get_status(header);
   if (!status) return false;
   if (status == ReplyStatus::kOk && !barrier_.check_write(header))
@@ -328,9 +339,51 @@ bool Primary::try_append(PendingRequest& request) {
                  .data = merge_cache_.merge(header, std::move(request.data))};
   merge_cache_.release(header);
   merge_cache_.apply_entry(entry);
+  if (const auto record = make_write_record(get_writer(header), header);
+      record && can_store_write_records(host_.get_store())) {
+    entry.attachment.write_records.push_back(*record);
+  }
   barrier_.end_hold(header);
+  if (!is_bug_seeded("write_ignores_later_write"))
+    barrier_.record_request(header, attachments_.get_writable_generations());
   commit_queue_.push_back({{std::move(request)}, log_.append(std::move(entry))});
   return true;
+}
+
+bool Primary::try_answer_repetition(PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  if ((header.identity.is_repeated == 0 && header.identity.digest == 0) ||
+      !can_store_write_records(host_.get_store())) {
+    return false;
+  }
+  const CopyState& copy = log_.get_copy();
+  const std::optional<AppliedRange> applied = find_applied_range(copy, header);
+  if (!applied && !ambiguity_detector_.is_write_ambiguous(get_writer(header), header)) return false;
+  merge_cache_.release(header);
+  barrier_.end_hold(header);
+  if (!applied) {
+    log_event(LogLevel::kWarning, "ambiguous_write_refused",
+              "volume={} attachment={} offset_bytes={} length_bytes={}", header.volume,
+              get_writer(header).name(), header.offset_bytes, header.length_bytes);
+    send_refusal(request, ReplyStatus::kAmbiguousWrite);
+    return true;
+  }
+  Answer answer;
+  if (applied->range.length_bytes < header.length_bytes)
+    answer = {ReplyStatus::kPartlyApplied, Buffer::copy_from(encode_struct(applied->range))};
+  CommitWaiter waiter{{std::move(request)}, applied->sequence, std::move(answer)};
+  if (waiter.sequence <= copy.watermark) {
+    finish_request(std::move(waiter));
+  } else {
+    wait_for_commit(std::move(waiter));
+  }
+  return true;
+}
+
+// Only a seeded bug admits a write without an attachment.
+const proto::Attachment& Primary::get_writer(const ClientRequest& write) const {
+  const proto::Attachment* writer = find_by_generation(attachments_.get_table(), write.generation);
+  return writer != nullptr ? *writer : proto::Attachment::default_instance();
 }
 
 void Primary::wait_for_commit(CommitWaiter waiter) {
@@ -419,8 +472,10 @@ ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus statu
   ClientReply reply{
       .status = status, .epoch = get_epoch(), .read_count = barrier_.get_read_count()};
   const MonotonicTime now = host_.get_runtime().get_time();
-  if (status == ReplyStatus::kOk && is_modification(request.header.operation))
+  if ((status == ReplyStatus::kOk || status == ReplyStatus::kPartlyApplied) &&
+      is_modification(request.header.operation)) {
     reply.committed_sequence = log_.get_copy().watermark;
+  }
   reply.server_time = now - request.arrival_time;
   reply.advice = host_.get_advice(request.header.volume, now);
   if (!is_query(request.header.operation)) {
@@ -493,7 +548,7 @@ void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) 
     merge_cache_.release(append_queue_.front().header);
     append_queue_.pop_front();
   }
-  std::erase_if(held_queries_, [&](const auto& query) { return try_refuse(query.request); });
+  std::erase_if(held_requests_, [&](const auto& held) { return try_refuse(held.request); });
   std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
   std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second.request); });
   std::erase_if(unconfirmed_replies_,

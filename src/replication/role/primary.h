@@ -9,6 +9,7 @@
 #include "replication/role/primary_log.h"
 #include "replication/role/read_barrier.h"
 #include "replication/role/reconnect_notifier.h"
+#include "replication/role/repeated_writes.h"
 
 namespace buddy {
 
@@ -64,9 +65,9 @@ class Primary {
     Answer answer;  // Unless the request is a query.
   };
 
-  struct HeldQuery {
+  struct HeldRequest {
     PendingRequest request;
-    uint64_t hold_count = 0;  // The barrier's at the query's arrival.
+    uint64_t hold_count = 0;  // The barrier's at the request's arrival.
   };
 
   struct UnconfirmedReply : Waiter {
@@ -83,11 +84,15 @@ class Primary {
   Answer hold_writes(const PendingRequest& request);
   void handle_control_request(PendingRequest request);
   void report_contested_volume(VolumeId volume);
+  void admit_request(PendingRequest request);
   void admit_query(PendingRequest request);
-  void admit_held_queries();
+  void admit_held_requests();
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
   bool try_append(PendingRequest& request);
+  // Returns false unless the write has, or may have, taken effect already.
+  bool try_answer_repetition(PendingRequest& request);
+  const proto::Attachment& get_writer(const ClientRequest& write) const;
   void append_zeroings();
   void wait_for_commit(CommitWaiter waiter);
   void finish_request(CommitWaiter waiter);
@@ -115,6 +120,7 @@ class Primary {
   Reservation reservation_;
   AccessGate gate_;
   ReadBarrier barrier_;
+  AmbiguityDetector ambiguity_detector_{log_.get_copy()};
   ReconnectNotifier notifier_;
   VolumeReader reader_;
   MergeCache merge_cache_;
@@ -122,7 +128,7 @@ class Primary {
   LineageExecutor lineage_;
 
   std::deque<PendingRequest> append_queue_;
-  std::list<HeldQuery> held_queries_;
+  std::list<HeldRequest> held_requests_;
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;

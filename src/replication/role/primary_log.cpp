@@ -157,8 +157,11 @@ void PrimaryLog::send_entry(const LogEntry& entry) {
   }
   sent_watermark_ = get_copy().watermark;
   last_send_time_ = runtime_.get_time();
-  link_->send(Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry), last_send_time_},
-              encode_entry_payload(entry));
+  const Append append{volume_, epoch_, sent_watermark_, encode_entry_header(entry),
+                      last_send_time_};
+  const std::vector<WriteRecord>& records = entry.attachment.write_records;
+  if (records.empty()) return link_->send(append, encode_entry_payload(entry));
+  link_->send(RecordedAppend{append, records.front()}, encode_entry_payload(entry));
 }
 
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {

@@ -29,23 +29,31 @@ struct BucketRange {
 
 }  // namespace
 
-bool ReadBarrier::must_hold_read(BlockRange range, uint64_t hold_count) {
+bool ReadBarrier::must_hold_request(const ClientRequest& request, uint64_t hold_count) {
   if (holds_.empty() || is_bug_seeded("refused_write_holds_no_read")) return false;
   const MonotonicTime now = runtime_.get_time();
   std::erase_if(holds_, [now](const Hold& hold) { return now >= hold.deadline; });
+  const bool is_write = is_modification(request.operation);
+  // Refused writes return in the order of their holds, so no two wait for each other.
+  if (const auto own_hold = find_hold(request); is_write && own_hold != holds_.end())
+    hold_count = std::min(hold_count, own_hold->number);
+  const BucketRange buckets(get_block_range(request));
   return std::ranges::any_of(holds_, [&](const Hold& hold) {
-    return hold.number <= hold_count && BucketRange(hold.range).overlaps(BucketRange(range));
+    return hold.number <= hold_count && !(is_write && hold.generation == request.generation) &&
+           BucketRange(hold.range).overlaps(buckets);
   });
 }
 
-// A generation that becomes writable later has been opened after this read.
-void ReadBarrier::record_read(uint64_t generation, BlockRange range,
-                              const std::vector<uint64_t>& writable_generations) {
+// A generation that becomes writable later has been opened after this request.
+void ReadBarrier::record_request(const ClientRequest& request,
+                                 const std::vector<uint64_t>& writable_generations) {
+  const uint64_t generation = request.generation;
+  if (writable_generations.size() == 1 && writable_generations.front() == generation) return;
   std::erase_if(last_reads_, [&](const auto& entry) {
     return std::ranges::count(writable_generations, entry.first) == 0;
   });
   ++read_count_;
-  const BucketRange buckets(range);
+  const BucketRange buckets(get_block_range(request));
   for (const uint64_t writer : writable_generations) {
     // The connection number orders the requests of one generation.
     if (writer == generation) continue;

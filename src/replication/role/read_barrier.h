@@ -1,14 +1,14 @@
 #pragma once
 
-// Keeps a write that its client has given up from taking effect after another client's later read.
-// models/read_barrier.pml checks the rule, which needs no clock.
+// Keeps a write that its client has given up from taking effect after another client's later read
+// or write. models/read_barrier.pml checks the rule, which needs no clock.
 //
-// The primary numbers the reads that another generation could overwrite, and every reply carries
-// the latest number. A write carries the number that its client has received, and is refused if a
-// later read overlaps it. Only a client that still waits for the write sends it again. The numbers
-// start at 0 in each epoch, because a request is valid in only one.
+// The primary numbers the requests that another generation could overwrite, and every reply carries
+// the latest number, the read count. A write carries the number that its client has received, and
+// is refused if a later request overlaps it. Only a client that still waits for the write sends it
+// again. The numbers start at 0 in each epoch, because a request is valid in only one.
 //
-// A refusal holds the later overlapping reads until the write returns, so that a continuous reader
+// A refusal holds the later overlapping requests until the write returns, so that a busy client
 // cannot starve it.
 
 #include <map>
@@ -21,7 +21,7 @@ namespace buddy {
 
 class ReadBarrier {
  public:
-  // The longest time for which a refused write that does not return holds reads.
+  // The longest time for which a refused write that does not return holds requests.
   static constexpr Duration kHoldTimeout = 1s;
 
   explicit ReadBarrier(Runtime& runtime) : runtime_(runtime) {}
@@ -29,11 +29,12 @@ class ReadBarrier {
   uint64_t get_read_count() const { return read_count_; }
   uint64_t get_hold_count() const { return hold_count_; }
 
-  // `hold_count` is that at the read's arrival. Later holds do not apply, so reads cannot starve.
-  bool must_hold_read(BlockRange range, uint64_t hold_count);
-  // Call it in the same step as the search for the log entries that the read must include.
-  void record_read(uint64_t generation, BlockRange range,
-                   const std::vector<uint64_t>& writable_generations);
+  // `hold_count` is that at the request's arrival. Later holds do not apply, so it cannot starve.
+  bool must_hold_request(const ClientRequest& request, uint64_t hold_count);
+  // Call it in the step that appends a write, or that searches for the log entries that a read must
+  // include.
+  void record_request(const ClientRequest& request,
+                      const std::vector<uint64_t>& writable_generations);
 
   // Whether `write` may enter the log now. If not, it starts a hold.
   bool check_write(const ClientRequest& write);
@@ -53,7 +54,7 @@ class ReadBarrier {
   Runtime& runtime_;
   uint64_t read_count_ = 0;
   uint64_t hold_count_ = 0;
-  // By writable generation and bucket: the number of the last read of another generation.
+  // By writable generation and bucket: the number of the last request of another generation.
   std::map<uint64_t, std::vector<uint64_t>> last_reads_;
   std::vector<Hold> holds_;
 };

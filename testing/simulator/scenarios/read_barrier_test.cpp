@@ -1,4 +1,4 @@
-// A write that has timed out, and the reads of other clients.
+// A write that has timed out, and the requests of other clients.
 
 #include "replication/role/read_barrier.h"
 
@@ -33,6 +33,12 @@ class ReadBarrierTest : public AttachmentFixture {
     writer_host->pause();
   }
 
+  Handle add_shared_writer() {
+    proto::AttachmentChange change = make_attach("other");
+    change.mutable_attach()->set_is_shared(true);
+    return open_token(add_user(), attach_token(change)).value();
+  }
+
   void read_continuously() {
     reader->read(kOffsetBytes, kBlockBytes, [this](const Result<Buffer>& data) {
       read_count += data ? 1 : 0;
@@ -64,6 +70,14 @@ TEST_F(ReadBarrierTest, DelayedWriteDoesNotFollowALaterRead) {
   EXPECT_LE(cluster->get_world().get_time() - start_time, ReadBarrier::kHoldTimeout + 200ms);
 }
 
+TEST_F(ReadBarrierTest, DelayedWriteDoesNotFollowALaterWrite) {
+  const Handle other = add_shared_writer();
+  delay_write();
+  ASSERT_TRUE(write_block(other, 'c'));
+  cluster->run_for(2s);
+  EXPECT_EQ(read_block(reader), 'c');
+}
+
 TEST_F(ReadBarrierTest, CountOfAnEarlierEpochDoesNotAdmitADelayedWrite) {
   for (int index = 0; index < 10; ++index) ASSERT_TRUE(read_block(writer));
   fail_primary();
@@ -91,9 +105,7 @@ TEST_F(ReadBarrierTest, ContinuousReadersStarveNoDistantWriter) {
 }
 
 TEST_F(ReadBarrierTest, SharedWritersThatReadOneBlockBothProgress) {
-  proto::AttachmentChange change = make_attach("other");
-  change.mutable_attach()->set_is_shared(true);
-  reader = open_token(add_user(), attach_token(change)).value();
+  reader = add_shared_writer();
   int write_count = 0;
   std::function<void()> write_continuously = [&] {
     reader->write(kOffsetBytes, make_block('o'), [&](const Result<>& result) {
