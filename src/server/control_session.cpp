@@ -181,6 +181,7 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
 // A controller has the log of another cluster if an operator has restored the wrong backup.
 void ControlSession::handle_revocations(uint64_t cluster_id,
                                         const proto::KeyRecords& records) const {
+  if (!handlers_.on_revocations) return;  // A store that awaits its admission serves nobody.
   if (cluster_id == 0 || record_.cluster_id == 0 || cluster_id == record_.cluster_id)
     handlers_.on_revocations(records);
 }
