@@ -54,6 +54,10 @@ void RouteCache::store_route(const proto::Route& route) {
   }
   Entry& entry = entries_.at(volume);
   proto::Route& stored = *entry.update.mutable_routes(0);
+  // A standby's route may lack a resize.
+  const bool is_same_epoch =
+      route.cluster_id() == stored.cluster_id() && route.epoch() == stored.epoch();
+  const uint64_t size_bytes = std::max(route.size_bytes(), is_same_epoch ? stored.size_bytes() : 0);
   if (route.name().empty()) {
     if (route.cluster_id() != stored.cluster_id() || route.epoch() < stored.epoch()) return;
     const std::string name = stored.name();
@@ -62,6 +66,7 @@ void RouteCache::store_route(const proto::Route& route) {
     stored = route;
     entry.open_number = ++last_open_number_;
   }
+  stored.set_size_bytes(size_bytes);
   write_entry(entry);
 }
 

@@ -70,7 +70,7 @@ std::unique_ptr<AttachmentSocket> AttachmentSocket::decode_record(const Context&
     }
   }
   socket->stored_record_ = record;
-  socket->disk_.size_bytes = header.size_bytes;
+  socket->disk_.size_bytes = socket->min_size_bytes_ = header.size_bytes;
   socket->disk_.is_read_only = header.is_read_only != 0;
   return socket;
 }
@@ -174,6 +174,7 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
     return end({ErrorCode::kFenced,
                 fmt::format("the attachment of volume '{}' has ended", disk_.volume_name)});
   }
+  if (result->size_bytes() != 0) min_size_bytes_ = result->size_bytes();
   if (state_ == State::kUnconfirmed) {
     if (encode_record().size() + kRecordTrailerBytes > SlotFile::kMaxRecordBytes) {
       return end({ErrorCode::kInvalidArgument,
@@ -277,7 +278,7 @@ void AttachmentSocket::stop_checks(const Error& reason) {
 
 const DiskProperties& AttachmentSocket::refresh_disk() {
   if (volume_ == nullptr || state_ != State::kStored || is_released_) return disk_;
-  const uint64_t size_bytes = volume_->get_info().size_bytes;
+  const uint64_t size_bytes = std::max(volume_->get_info().size_bytes, min_size_bytes_);
   if (std::exchange(disk_.size_bytes, size_bytes) != size_bytes) update_files();
   return disk_;
 }

@@ -118,6 +118,8 @@ class AttachmentSocket {
   std::map<ProcessId, bool> awaited_processes_;
   Error end_reason_;  // In kEnded.
   DiskProperties disk_;
+  // The stored size, and then the primary's. A cached route may have a smaller one.
+  uint64_t min_size_bytes_ = 0;
   std::shared_ptr<OpenVolume> volume_;  // For the size, from the first check on.
   std::deque<Check> checks_;            // The first is in progress.
   const std::unique_ptr<Timer> check_timer_;

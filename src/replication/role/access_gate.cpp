@@ -93,7 +93,7 @@ bool AccessGate::try_promote_writer(const PendingRequest& write) {
   return true;
 }
 
-Answer AccessGate::change_attachments(const PendingRequest& request) {
+Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t volume_size_bytes) {
   proto::AttachmentChange change;
   if (!change.ParseFromArray(request.data.data(), static_cast<int>(request.data.size())))
     return {ReplyStatus::kInvalidRequest};
@@ -118,10 +118,11 @@ Answer AccessGate::change_attachments(const PendingRequest& request) {
         liveness == Liveness::kAbsent && change.has_open_library() && has_missed_permit(request);
     return must_wait ? Liveness::kUnknown : liveness;
   };
-  const ChangeDecision decision =
+  ChangeDecision decision =
       decide_change(attachments_.get_table(), change,
                     {request.client, probe, [this] { return generate_secret(); },
                      attachments_.get_cluster_version()});
+  decision.result.set_size_bytes(volume_size_bytes);
   Buffer payload = encode_text(decision.result.SerializeAsString());
   switch (decision.action) {
     case ChangeDecision::Action::kWaitForLiveness:

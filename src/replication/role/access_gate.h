@@ -33,7 +33,7 @@ class AccessGate {
   // Appends the entry that must precede a client's first write. Returns false if the log is full.
   bool try_promote_writer(const PendingRequest& write);
 
-  Answer change_attachments(const PendingRequest& request);
+  Answer change_attachments(const PendingRequest& request, uint64_t volume_size_bytes);
   Answer reserve_volume(const PendingRequest& request, uint64_t number);
   // Returns kOk once the table has the size of a kRequestReconnect.
   ReplyStatus record_reconnect(const PendingRequest& request);

@@ -201,7 +201,7 @@ ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
 Answer Primary::decide_control_request(const PendingRequest& request) {
   switch (request.header.operation) {
     case Operation::kChangeAttachments:
-      return gate_.change_attachments(request);
+      return gate_.change_attachments(request, view_.size_bytes);
     case Operation::kHoldWrites:
       return hold_writes(request);
     case Operation::kReserve:
