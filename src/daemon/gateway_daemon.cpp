@@ -7,6 +7,7 @@
 #include "daemon/daemons.h"
 #include "daemon/gateway_replacement.h"
 #include "daemon/gateway_upgrade.h"
+#include "frontend/vhost_user/socket_file.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 #include "runtime/process_identity.h"
@@ -14,6 +15,19 @@
 
 namespace buddy {
 namespace {
+
+// Lets the group reach the sockets, and nobody else list them. A directory that has another owner
+// or other files, such as /run, is not the gateway's to change.
+Result<> share_socket_directory(const std::filesystem::path& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) return make_file_error("inspect", directory);
+  if (status.st_uid != geteuid() || (status.st_mode & S_ISVTX) != 0) return {};
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (!entry.is_socket()) return {};
+  }
+  if (chmod(directory.c_str(), (status.st_mode & ~(S_IRGRP | S_IROTH)) | S_IXGRP) == 0) return {};
+  return make_file_error("change the mode of", directory);
+}
 
 // Creates the directory of each Unix socket. A path that is too long for sockaddr_un is rewritten
 // to start from a descriptor of that directory, which must stay open.
@@ -23,12 +37,8 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
   for (std::string& address : addresses) {
     const std::filesystem::path path = get_unix_path(address).value_or("");
     if (path.empty()) continue;
-    const bool is_new = !exists(absolute(path).parent_path());
     RETURN_IF_ERROR(create_private_directory(path.parent_path()));
-    // The group may reach the socket, but not list the directory.
-    if (is_new && has_group_access && chmod(path.parent_path().c_str(), 0710) != 0) {
-      return make_file_error("change the mode of", path.parent_path());
-    }
+    if (has_group_access) RETURN_IF_ERROR(share_socket_directory(absolute(path).parent_path()));
     if (path.native().size() < sizeof(sockaddr_un::sun_path)) continue;
     const FileDescriptor& directory =
         directories.emplace_back(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
@@ -76,7 +86,7 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
       replacement.start(gateway, replacement_address[0], std::move(predecessor), shut_down));
   for (const std::string& address : options.listen_addresses) {
     const auto path = get_unix_path(address);
-    if (path && options.has_group_access && chmod(path->c_str(), 0660) != 0) {
+    if (path && chmod(path->c_str(), vhost_user::get_socket_mode(options.has_group_access)) != 0) {
       return make_file_error("change the mode of", *path);
     }
   }
