@@ -107,6 +107,27 @@ def test_fenced_guest_of_a_gateway_without_self_attach_gets_an_error(cluster, di
         assert guest.finish(request) is None
 
 
+@pytest.mark.parametrize("has_self_attach", [True, False])
+@pytest.mark.parametrize("is_deleted_while_down", [True, False])
+def test_guest_of_a_deleted_volume_gets_an_error_after_a_restart(
+        create_cluster, scratch_directory, has_self_attach, is_deleted_while_down):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk")
+    with (Gateway(cluster) if has_self_attach
+          else create_gateway_without_self_attach(cluster, scratch_directory) as gateway,
+          VhostUserDisk(gateway) as guest):
+        assert guest.write(0, b"a" * BLOCK)
+        if is_deleted_while_down:
+            gateway.kill()
+        cluster.run("volume", "delete", "disk", "--force")
+        if not is_deleted_while_down:
+            wait_until(lambda: not os.path.exists(guest.path), "the gateway knows of the deletion")
+        gateway.restart()
+        request = guest.start_write(0, b"b" * BLOCK)
+        assert guest.wait_for(request, 20)
+        assert guest.finish(request) is None
+
+
 def test_sockets_serve_the_volumes_of_several_cells(create_cluster):
     cluster = create_cluster("--cells", 2, "--servers", 6)
     for cell in range(2):

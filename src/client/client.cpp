@@ -22,6 +22,8 @@ namespace {
 // How long reopen_volume waits for a controller, whose answer is preferred to the cached route.
 constexpr Duration kRouteCacheDelay = 500ms;
 
+constexpr Duration kDeletionCheckTimeout = 2s;
+
 class NativeClient final : public Client, public ReadSessionSource {
  public:
   NativeClient(Runtime& runtime, ClientOptions options) : context_(runtime, std::move(options)) {
@@ -56,6 +58,21 @@ class NativeClient final : public Client, public ReadSessionSource {
                      const auto cached = is_unanswered ? open_cached_route(name, volume) : nullptr;
                      finish(cached ? cached : open);
                    });
+  }
+
+  // The subscription is short, because it ties the client to the cluster that answers.
+  void check_deletion(VolumeId volume, const std::function<void()>& on_deleted) override {
+    DeletionCheck& check = deletion_checks_[volume];
+    check.callbacks.push_back(on_deleted);
+    if (check.timer != nullptr) return;
+    check.timer = context_.runtime.create_timer([this, volume] {
+      const auto session = sessions_.find(volume);
+      if (session == sessions_.end() || session->second->is_closed())
+        context_.directory->unsubscribe(volume);
+      deletion_checks_.erase(volume);
+    });
+    check.timer->start(kDeletionCheckTimeout);
+    context_.directory->subscribe(volume);
   }
 
   void change_attachments(const std::string& name, proto::AttachmentChange change,
@@ -140,6 +157,11 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
  private:
+  struct DeletionCheck {
+    std::vector<std::function<void()>> callbacks;
+    std::unique_ptr<Timer> timer;
+  };
+
   std::unique_ptr<RouteSource> create_route_source(Runtime& runtime, const ClientOptions& options) {
     RouteSource::Handlers handlers{
         .on_address = std::bind_front(&NativeClient::handle_address, this),
@@ -248,6 +270,9 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void handle_deletion(VolumeId volume) {
     route_cache_.remove_route(volume);
+    if (const auto check = deletion_checks_.find(volume); check != deletion_checks_.end()) {
+      for (const auto& callback : std::exchange(check->second.callbacks, {})) callback();
+    }
     const auto entry = sessions_.find(volume);
     if (entry == sessions_.end()) return;
     entry->second->close({ErrorCode::kNotFound,
@@ -294,6 +319,7 @@ class NativeClient final : public Client, public ReadSessionSource {
   std::list<std::shared_ptr<VolumeHandle>> command_handles_;
   RouteCache route_cache_{context_.runtime, context_.options.route_cache_path};
   std::map<uint64_t, std::unique_ptr<Timer>> reopen_timers_;
+  std::map<VolumeId, DeletionCheck> deletion_checks_;
   LibraryAttacher attacher_{context_, *this};
 };
 

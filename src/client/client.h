@@ -209,6 +209,9 @@ class Client {
                              Callback<std::shared_ptr<OpenVolume>> callback) {
     open_volume(name, std::move(callback));
   }
+  // Calls `on_deleted` if a controller soon confirms that it has deleted `volume`. A failed lookup
+  // does not prove that, because a controller with an empty log knows no name either.
+  virtual void check_deletion(VolumeId /*volume*/, const std::function<void()>& /*on_deleted*/) {}
   // Keeps the volume open for one call of OpenVolume::change_attachments.
   virtual void change_attachments(const std::string& name, proto::AttachmentChange change,
                                   Callback<proto::AttachmentResult> callback) = 0;

@@ -16,21 +16,6 @@ from vhost_user import STATUS_OK, attach_socket
 BUFFER_ADDRESS = 2 * MIB
 
 
-@known_bug("only a subscription reports a deletion", is_intermittent=True)
-def test_guest_of_a_volume_that_was_deleted_while_its_gateway_was_down_gets_an_error(cluster,
-                                                                                     gateway):
-    with VhostUserDisk(gateway) as guest:
-        assert guest.write(0, SECTOR)
-        gateway.kill()
-        cluster.run("volume", "delete", "disk", "--force")
-        gateway.start()
-        request = guest.start_write(0, SECTOR)
-        has_finished = guest.wait_for(request, STALL_BOUND_SECONDS)
-        with check_known_bug():
-            assert has_finished
-        assert guest.finish(request) is None
-
-
 @expensive
 @known_bug("the gateway removes the socket of an ended attachment after a minute")
 def test_invisible_fenced_guest_that_reconnects_late_gets_an_error(cluster, gateway):

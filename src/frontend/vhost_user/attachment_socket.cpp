@@ -90,12 +90,14 @@ void AttachmentSocket::check_attachment(Client::Callback<void> callback) {
 }
 
 void AttachmentSocket::handle_tick() {
-  if (volume_ != nullptr && volume_->get_info().is_closed) {
-    end({ErrorCode::kNotFound, fmt::format("volume '{}' has been deleted", disk_.volume_name)});
-  }
+  if (volume_ != nullptr && volume_->get_info().is_closed) handle_deletion();
   refresh_disk();
   if (has_waiting_connections_) accept_connections();
   for (const auto& connection : connections_) connection->handle_tick();
+}
+
+void AttachmentSocket::handle_deletion() {
+  end({ErrorCode::kNotFound, fmt::format("volume '{}' has been deleted", disk_.volume_name)});
 }
 
 void AttachmentSocket::shut_down() {
@@ -208,6 +210,10 @@ void AttachmentSocket::fail_check(const Error& error) {
   if (state_ == State::kUnconfirmed || (is_absent && checks_.front().trusts_absence &&
                                         connections_.empty() && awaited_processes_.empty())) {
     return end(error);
+  }
+  if (is_absent) {
+    context_.gateway.client.check_deletion(endpoint_.volume,
+                                           lifetime_.guard([this] { handle_deletion(); }));
   }
   finish_check(tl::unexpected(error));
 }

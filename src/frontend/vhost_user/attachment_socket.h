@@ -84,6 +84,7 @@ class AttachmentSocket {
   void start_check();
   void inspect_token();
   void handle_inspection(const Result<proto::AttachmentResult>& result);
+  void handle_deletion();
   void fail_check(const Error& error);
   void finish_check(const Result<>& result);
   const DiskProperties& refresh_disk();
