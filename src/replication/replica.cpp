@@ -82,14 +82,29 @@ bool Replica::has_waiting_client() const {
          host_.get_runtime().get_time() < std::max(handover_.expiry, refused_request_expiry_);
 }
 
-bool Replica::may_request_handover(const PendingRequest& request) const {
+bool Replica::is_permitted(const PendingRequest& request) const {
   if (has_right(*request.peer, Right::kUseAnyVolume)) return true;
+  const auto may_affect = [&](const proto::AttachmentTable& table) {
+    return may_affect_volume(*request.peer, table, request.header, request.data.span());
+  };
+  if (const auto* primary = find_role<Primary>()) return may_affect(primary->get_attachments());
   const CopyState* copy = host_.get_store().find_copy(volume_);
-  const auto table = decode_table(copy != nullptr ? get_newest_attachment_state(*copy).table : "");
-  return table && may_send_request(*request.peer, *table, request.header);
+  const std::string stored = copy != nullptr ? get_newest_attachment_state(*copy).table : "";
+  const auto table = decode_table(stored.empty() ? view_.get_lineage().inherited_table() : stored);
+  return table && may_affect(*table);
+}
+
+// Only a primary can tell that the attachments are current, and so that a refusal is final.
+void Replica::refuse_unpermitted_request(PendingRequest request) {
+  auto* primary = find_role<Primary>();
+  if (primary == nullptr || request.header.operation == Operation::kHandover)
+    return host_.send_reply(request, {0, ReplyStatus::kNotPrimary, view_.epoch}, {});
+  schedule_.activate();
+  primary->handle_request(std::move(request));
 }
 
 void Replica::handle_request(PendingRequest request) {
+  if (!is_permitted(request)) return refuse_unpermitted_request(std::move(request));
   // A reader that takes this server for the primary names an earlier epoch.
   if (request.header.snapshots.selected != 0 && find_role<BuddyLog>() != nullptr &&
       request.header.epoch == get_role_epoch()) {
@@ -98,9 +113,6 @@ void Replica::handle_request(PendingRequest request) {
     return buddy_reader_->handle_request(std::move(request));
   }
   const bool is_handover = request.header.operation == Operation::kHandover;
-  // Otherwise any gateway's key could move the primary of another host's volume.
-  if (is_handover && !may_request_handover(request))
-    return host_.send_reply(request, {0, ReplyStatus::kNotPrimary, view_.epoch}, {});
   schedule_.activate();
   holder_priority_.record_request(request.client);
   if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {

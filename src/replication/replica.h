@@ -73,7 +73,9 @@ class Replica {
   void handle_message(PeerLink& link, const ForwardedViewReply& reply);
 
  private:
-  bool may_request_handover(const PendingRequest& request) const;
+  // Whether the key of `request` has the right to it, by this member's newest attachments.
+  bool is_permitted(const PendingRequest& request) const;
+  void refuse_unpermitted_request(PendingRequest request);
   struct ReceivedPrepare {
     std::shared_ptr<PeerLink> link;
     Prepare header;

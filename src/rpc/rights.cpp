@@ -41,6 +41,27 @@ Result<> check_right(const Principal& principal, Right right) {
                     get_role_name(principal.role), fmt::join(roles, " or "));
 }
 
+bool may_send_to_controller(const Principal& principal, FrameType type) {
+  switch (type) {
+    case FrameType::kLeadership:
+    case FrameType::kRouteRequest:
+    case FrameType::kStandbyRouteRequest:
+    case FrameType::kAdminRequest:
+      return true;
+    case FrameType::kProcessReport:
+    case FrameType::kAdminReply:
+      return may_use_volumes(principal);
+    case FrameType::kServerMessage:
+    case FrameType::kRevocations:
+    case FrameType::kTestReport:
+      return has_right(principal, Right::kActAsServer);
+    case FrameType::kCellReport:
+      return has_right(principal, Right::kActAsController);
+    default:
+      return false;
+  }
+}
+
 Right get_required_right(const proto::AdminRequest& request) {
   using Request = proto::AdminRequest;
   switch (request.command_case()) {
@@ -78,6 +99,10 @@ Right get_required_right(const proto::AdminRequest& request) {
     default:
       return Right::kAdminister;
   }
+}
+
+bool may_use_volumes(const Principal& principal) {
+  return principal.role == KeyRole::kGateway || has_right(principal, Right::kUseAnyVolume);
 }
 
 bool may_list_all_volumes(const Principal& principal) {

@@ -2,6 +2,7 @@
 
 // What each role may do. Controllers and servers ask only these functions. See docs/security.md.
 
+#include "rpc/frame_type.h"
 #include "rpc/principal.h"
 
 namespace buddy {
@@ -29,9 +30,13 @@ bool has_right(const Principal& principal, Right right);
 // The error names the key, and the roles that have the right.
 Result<> check_right(const Principal& principal, Right right);
 
+// A controller closes the connection at any other frame, before it parses the payload.
+bool may_send_to_controller(const Principal& principal, FrameType type);
 // A request that this function does not list needs Right::kAdminister.
 Right get_required_right(const proto::AdminRequest& request);
 
+// Whether the key can have the right to the data of any volume at all.
+bool may_use_volumes(const Principal& principal);
 // Whether the leader tells the key of every volume, and not only of those attached at its gateway.
 bool may_list_all_volumes(const Principal& principal);
 // Whether `principal` is the key of the gateway `gateway_name`.

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "health/channel_monitor.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 namespace {
@@ -14,6 +16,15 @@ constexpr Duration kClosedSessionGracePeriod = 2s;
 constexpr Duration kSilentSessionTimeout = 2min;
 constexpr size_t kMaxUnsentReplyBytes = 32 * kMiB;
 constexpr Duration kResumeCheckInterval = 5ms;
+
+// A key that opens no volume gets identifiers of its own, so that it counts as no volume's client.
+ClientId bind_client_to_key(ClientId client, const Principal& peer) {
+  if (may_use_volumes(peer)) return client;
+  // The hash is cryptographic, so that nobody can aim at another client's identifier.
+  const std::string text = fmt::format("{} {}", peer.name, client);
+  const Secret digest = compute_hmac(Secret{}, std::as_bytes(std::span(text)));
+  return ClientId{compute_checksum(std::as_bytes(std::span(digest))) | 1};
+}
 
 }  // namespace
 
@@ -137,7 +148,8 @@ void ClientSessions::accept_connection(std::unique_ptr<Connection> connection,
     return;
   }
   const uint64_t number = ++session_count_;
-  sessions_[number] = std::make_unique<Session>(*this, number, hello.client, std::move(connection));
+  const ClientId client = bind_client_to_key(hello.client, connection->get_channel().get_peer());
+  sessions_[number] = std::make_unique<Session>(*this, number, client, std::move(connection));
 }
 
 void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buffer payload) {

@@ -123,6 +123,7 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
                     {request.client, probe, [this] { return generate_secret(); },
                      attachments_.get_cluster_version()});
   decision.result.set_size_bytes(volume_size_bytes);
+  mask_foreign_clients(*request.peer, decision.result);
   Buffer payload = encode_text(decision.result.SerializeAsString());
   switch (decision.action) {
     case ChangeDecision::Action::kWaitForLiveness:

@@ -9,12 +9,14 @@
 #include "replication/block_range.h"
 #include "replication/lineage/snapshot_list.h"
 #include "replication/spare_space.h"
+#include "rpc/rights.h"
 
 namespace buddy {
 namespace {
 
 // Twice the client's limit, because abandoned attempts may still be queued.
 constexpr size_t kMaxQueuedRequests = 2 * kMaxRequestsInFlight;
+constexpr ptrdiff_t kMaxControlRequestsPerKey = 32;
 // Lets the store find replaced blocks. It ends before a client complains, because the members
 // would then swap their roles, and the wait would start again.
 constexpr Duration kSnapshotSpaceTimeout = 1s;
@@ -178,7 +180,9 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   }
   if (const ReplyStatus status = gate_.check_key(request); status != ReplyStatus::kOk)
     return status;
-  if (is_control_operation(header.operation)) return ReplyStatus::kOk;
+  if (is_control_operation(header.operation))
+    return has_too_many_control_requests(*request.peer) ? ReplyStatus::kUnavailable
+                                                        : ReplyStatus::kOk;
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
   const uint64_t limit_bytes =
@@ -190,6 +194,18 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   }
   const Sequence snapshot = header.snapshots.selected;
   return snapshot != 0 ? check_snapshot(snapshot) : gate_.check_request(request);
+}
+
+// Even a refusal waits for the buddy's confirmation, in the queues that writes need.
+bool Primary::has_too_many_control_requests(const Principal& peer) const {
+  if (has_right(peer, Right::kUseAnyVolume)) return false;
+  const auto is_of_peer = [&](const Waiter& waiter) {
+    return is_control_operation(waiter.request.header.operation) &&
+           waiter.request.peer->name == peer.name;
+  };
+  return std::ranges::count_if(unconfirmed_replies_, is_of_peer) +
+             std::ranges::count_if(commit_queue_, is_of_peer) >=
+         kMaxControlRequestsPerKey;
 }
 
 ReplyStatus Primary::check_snapshot(Sequence snapshot) const {

@@ -28,6 +28,7 @@ class Primary {
 
   Epoch get_epoch() const { return log_.get_epoch(); }
   PeerLink& get_link() const { return log_.get_link(); }
+  const proto::AttachmentTable& get_attachments() const { return attachments_.get_table(); }
 
   bool has_requests() const { return count_requests() > 0 || has_deferred_write(); }
   // A request has waited for its commit for kMaxDetectionTime.
@@ -96,6 +97,8 @@ class Primary {
   void append_zeroings();
   void wait_for_commit(CommitWaiter waiter);
   void finish_request(CommitWaiter waiter);
+  // Whether a limited key has used up its share of the queues.
+  bool has_too_many_control_requests(const Principal& peer) const;
   void start_query(Waiter waiter);
   void finish_query(uint64_t query_number, ReplyStatus status, Buffer payload);
   void send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload);

@@ -60,6 +60,31 @@ bool may_send_request(const Principal& peer, const proto::AttachmentTable& table
          });
 }
 
+bool may_affect_volume(const Principal& peer, const proto::AttachmentTable& table,
+                       const ClientRequest& request, ByteSpan payload) {
+  if (has_right(peer, Right::kUseAnyVolume)) return true;
+  if (request.operation == Operation::kChangeAttachments) {
+    Change change;
+    return change.ParseFromArray(payload.data(), static_cast<int>(payload.size())) &&
+           check_change_right(peer, table, change).has_value();
+  }
+  // may_send_request lets an ended generation pass, so that its refusal is kFenced.
+  return may_send_request(peer, table, request) &&
+         (peer.role != KeyRole::kGateway || has_own_attachment(peer, table));
+}
+
+void mask_foreign_clients(const Principal& peer, proto::AttachmentResult& result) {
+  if (has_right(peer, Right::kUseAnyVolume)) return;
+  // It stays visible whether an attachment has a client.
+  const auto mask_client = [&](proto::Attachment& attachment) {
+    if (attachment.client() != 0 && !is_own(peer, attachment)) attachment.set_client(1);
+  };
+  if (result.has_attachment()) mask_client(*result.mutable_attachment());
+  if (!result.has_table()) return;
+  for (proto::Attachment& attachment : *result.mutable_table()->mutable_attachments())
+    mask_client(attachment);
+}
+
 Result<> check_change_right(const Principal& peer, const proto::AttachmentTable& table,
                             const Change& change) {
   if (has_right(peer, Right::kUseAnyVolume)) return {};

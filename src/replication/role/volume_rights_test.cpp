@@ -1,5 +1,7 @@
 #include "replication/role/volume_rights.h"
 
+#include <map>
+
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
@@ -73,6 +75,85 @@ TEST_F(VolumeRightsTest, OrchestratorAndMonitorGetNoData) {
   }
   EXPECT_TRUE(may_change(orchestrator, "attach <name: 'x' gateway: 'b'>"));
   EXPECT_FALSE(may_change(monitor, "attach <name: 'x' gateway: 'b'>"));
+}
+
+// The letters of the keys for which `is_permitted` holds: administrator, server, client.key, a
+// gateway with self-attach (x), the writer's gateway (w), a fenced and an unrelated gateway,
+// orchestrator and read-only.
+template <typename Predicate>
+std::string list_permitted_keys(Predicate is_permitted) {
+  const std::vector<std::pair<char, Principal>> keys = {
+      {'a', {"d", KeyRole::kAdministrator}}, {'s', {"d", KeyRole::kServer}},
+      {'c', {"d", KeyRole::kSharedClient}},  {'x', {"d", KeyRole::kGateway, true}},
+      {'w', {"a", KeyRole::kGateway}},       {'f', {"c", KeyRole::kGateway}},
+      {'u', {"d", KeyRole::kGateway}},       {'o', {"a", KeyRole::kOrchestrator}},
+      {'r', {"a", KeyRole::kReadOnly}}};
+  std::string letters;
+  for (const auto& [letter, peer] : keys) {
+    if (is_permitted(peer)) letters += letter;
+  }
+  return letters;
+}
+
+TEST_F(VolumeRightsTest, EveryOperationHasEffectsOnlyForItsRoles) {
+  using enum Operation;
+  for (const auto& [operation, expected] :
+       std::vector<std::pair<Operation, std::string>>{{kRead, "ascxw"},
+                                                      {kWrite, "ascxw"},
+                                                      {kZero, "ascxw"},
+                                                      {kBlockStatus, "ascxw"},
+                                                      {kHandover, "ascxw"},
+                                                      {kAnnounceReader, "ascxw"},
+                                                      {kRequestReconnect, "ascxo"},
+                                                      {kReserve, "ascxo"},
+                                                      {kHoldWrites, "ascxo"}}) {
+    // The writer's generation, and one that has ended.
+    for (const uint64_t generation : {1, 9}) {
+      EXPECT_EQ(list_permitted_keys([&](const Principal& peer) {
+                  return may_affect_volume(peer, table_,
+                                           {.generation = generation, .operation = operation}, {});
+                }),
+                expected)
+          << to_integer(operation);
+    }
+  }
+}
+
+TEST_F(VolumeRightsTest, EveryChangeHasEffectsOnlyForItsRoles) {
+  const std::map<std::string, std::string> expected_keys = {
+      {"inspect", "ascxwor"},       {"open_token", "ascxw"},     {"renew", "ascxw"},
+      {"release", "ascxw"},         {"report_exit", "ascxw"},    {"open_name", "ascx"},
+      {"open_library", "ascx"},     {"claim_former", "ascxo"},   {"attach", "ascxo"},
+      {"detach", "ascxo"},          {"detach_gateway", "ascxo"}, {"allow_handover", "ascxo"},
+      {"revoke_handover", "ascxo"}, {"unlock", "ascxo"}};
+  // These select the writer's attachment, or none.
+  std::map<std::string, std::string> fields = {
+      {"open_token", "token: 'first'"}, {"release", "generation: 1"}, {"renew", "name: 'vm'"}};
+  const auto* kinds = proto::AttachmentChange::descriptor()->FindOneofByName("kind");
+  for (int index = 0; index < kinds->field_count(); ++index) {
+    const std::string name(kinds->field(index)->name());
+    const std::string payload =
+        parse_text<proto::AttachmentChange>(name + " <" + fields[name] + ">").SerializeAsString();
+    ASSERT_TRUE(expected_keys.contains(name)) << name;
+    EXPECT_EQ(list_permitted_keys([&](const Principal& peer) {
+                return may_affect_volume(peer, table_, {.operation = Operation::kChangeAttachments},
+                                         std::as_bytes(std::span(payload)));
+              }),
+              expected_keys.at(name))
+        << name;
+  }
+}
+
+TEST_F(VolumeRightsTest, OnlyKeysThatMayUseAnAttachmentLearnItsClient) {
+  EXPECT_EQ(
+      list_permitted_keys([](const Principal& peer) {
+        auto result = parse_text<proto::AttachmentResult>(
+            "table <attachments <gateway: 'a' client: 77>> attachment <gateway: 'a' client: 77>");
+        mask_foreign_clients(peer, result);
+        EXPECT_NE(result.attachment().client(), 0U);
+        return result.attachment().client() == 77 || result.table().attachments(0).client() == 77;
+      }),
+      "ascxw");
 }
 
 }  // namespace
