@@ -171,3 +171,21 @@ def test_moved_bundle_uses_its_own_libraries_and_etcd(create_cluster, scratch_di
     cluster = create_cluster("--servers", 3, executable=bundle / "buddy")
     assert os.readlink(f"/proc/{cluster.get_processes()['etcd-1']['pid']}/exe") == f"{bundle}/etcd"
     assert_survives_failover(cluster)
+
+
+def test_only_gateways_that_used_the_client_key_inherit_its_rights(scratch_directory):
+    topology, output = scratch_directory / "topology.toml", scratch_directory / "output"
+    shutil.copy(REPOSITORY / "packaging/topology.toml", topology)
+    run_buddy("init", topology, "--output", output)
+    # Before 0.4.0, the gateways shared one key.
+    former_keys = set(output.glob("credentials/gateway/*.key"))
+    shutil.rmtree(output / "credentials/gateway")
+    client_key = output / "credentials/client.key"
+    client_key.write_text(f"buddy-client-key-v1 {os.urandom(32).hex()}\n")
+    client_key.chmod(0o600)
+    with topology.open("a") as file:
+        file.write('[[gateway]]\nhost = "compute-new.example.com"\n')
+    run_buddy("init", topology, "--output", output)
+    keys = set(output.glob("credentials/gateway/*.key"))
+    assert len(keys) == len(former_keys) + 1
+    assert {path for path in keys if "self-attach yes" in path.read_text()} == former_keys

@@ -3,6 +3,7 @@
 import re
 import subprocess
 import time
+import urllib.error
 
 import pytest
 
@@ -29,6 +30,16 @@ def fetch_samples(gateway):
     samples = re.findall(r'^buddy_guest_(\w+)\{volume="disk",attachment="vm",?(.*)\} (.+)$', page,
                          re.MULTILINE)
     return {(name, labels): float(value) for name, labels, value in samples}
+
+
+def test_guest_metrics_reach_other_hosts_only_if_configured(cluster):
+    port = find_free_address()[1]
+    with Gateway(cluster, metrics_address=f"0.0.0.0:{port}"):
+        assert "buddy_" in fetch_text(f"127.0.0.1:{port}", "/metrics")
+        with pytest.raises(urllib.error.HTTPError, match="404"):
+            fetch_text(f"127.0.0.1:{port}", "/metrics/guests")
+    with Gateway(cluster, metrics_address=f"0.0.0.0:{port}", public_guest_metrics=True):
+        fetch_text(f"127.0.0.1:{port}", "/metrics/guests")
 
 
 @pytest.mark.parametrize("disk_type", [NbdDisk, VhostUserDisk])

@@ -323,6 +323,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
       config.options.state_directory = config.default_state_directory;
     }
     table.read_address("metrics_address", config.metrics_address);
+    table.read("public_guest_metrics", config.are_guest_metrics_public);
     const ClientConfig cluster = read_client_config(root, std::nullopt);
     apply_client_config(cluster, path, config.options.client);
     std::string name;

@@ -55,6 +55,8 @@ struct GatewayConfig : DaemonConfig {
   GatewayOptions options;
   // What options.state_directory is without that key.
   std::string default_state_directory;
+  // Serves /metrics/guests also on an address that other hosts reach.
+  bool are_guest_metrics_public = false;
 };
 
 struct EtcdConfig : DaemonConfig {

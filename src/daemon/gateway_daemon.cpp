@@ -2,6 +2,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <algorithm>
+
 #include "daemon/background_process.h"
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
@@ -15,6 +17,13 @@
 
 namespace buddy {
 namespace {
+
+// They name volumes and attachments, and need no key.
+bool may_serve_guest_metrics(const GatewayConfig& config) {
+  if (config.are_guest_metrics_public) return true;
+  const Resolution addresses = resolve_address(config.metrics_address);
+  return addresses && std::ranges::all_of(*addresses, is_local_address);
+}
 
 // Lets the group reach the sockets, and nobody else list them. A directory that has another owner
 // or other files, such as /run, is not the gateway's to change.
@@ -90,9 +99,9 @@ Result<> run_gateway(const GatewayConfig& config, bool is_replacement) {
       return make_file_error("change the mode of", *path);
     }
   }
-  const MetricPaths metrics{
-      {"/metrics", std::bind_front(&GatewayLoops::collect_metrics, &gateway)},
-      {"/metrics/guests", std::bind_front(&GatewayLoops::collect_guest_metrics, &gateway)}};
+  MetricPaths metrics{{"/metrics", std::bind_front(&GatewayLoops::collect_metrics, &gateway)}};
+  if (may_serve_guest_metrics(config))
+    metrics["/metrics/guests"] = std::bind_front(&GatewayLoops::collect_guest_metrics, &gateway);
   return run_daemon_loop(**loop, config, metrics, shut_down, [&] {
     // systemd must know the new main process before the old one exits.
     if (is_replacement) notify_main_process();

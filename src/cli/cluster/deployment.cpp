@@ -343,7 +343,11 @@ Result<> write_deployment(Topology& topology, const fs::path& output_directory,
   for (const fs::path& file : list_tls_files()) RETURN_IF_ERROR(read_file(credentials / file));
   RETURN_IF_ERROR(load_key(credentials / kClusterKeyFile, Right::kAdminister));
   for (const ProcessSpecification& process : topology.processes) {
-    RETURN_IF_ERROR(issue_process_key(topology, process, credentials, may_self_attach));
+    // A gateway from before 0.4.0 has a file but no key, and keeps the rights of client.key.
+    const bool uses_client_key = fs::exists(credentials / kClientKeyFile) &&
+                                 fs::exists(get_config_path(hosts / process.host, process));
+    RETURN_IF_ERROR(
+        issue_process_key(topology, process, credentials, may_self_attach || uses_client_key));
   }
   if (topology.cell_count > 1)
     RETURN_IF_ERROR(write_rack_cells(output_directory / kRackCellsFile, *racks));

@@ -54,8 +54,7 @@ Result<> issue_process_key(const Topology& topology, const ProcessSpecification&
   RETURN_IF_ERROR(issuer);
   const Principal principal =
       generate_principal(get_key_owner(topology, process).name, get_key_role(process.role),
-                         process.role == Role::kGateway &&
-                             (may_self_attach || fs::exists(directory / kClientKeyFile)));
+                         process.role == Role::kGateway && may_self_attach);
   return replace_key(path, derive_key(*issuer, principal));
 }
 

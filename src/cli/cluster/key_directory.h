@@ -23,10 +23,9 @@ inline constexpr const char* kRenewedKeyDirectory = "keys";
 std::filesystem::path get_key_path(const Topology& topology, const ProcessSpecification& process);
 
 // Creates the process's key in `directory` unless it exists. A new gateway's key has self-attach if
-// `may_self_attach` is set, or if the directory has a client.key, whose rights it replaces. An API
-// gets a certificate instead, because it uses its callers' keys.
+// `may_self_attach` is set. An API gets a certificate instead, because it uses its callers' keys.
 Result<> issue_process_key(const Topology& topology, const ProcessSpecification& process,
-                           const std::filesystem::path& directory, bool may_self_attach = false);
+                           const std::filesystem::path& directory, bool may_self_attach);
 
 // The key files in `directory` and its hosts. Other files, such as backups of keys, are not listed.
 std::vector<std::filesystem::path> list_key_files(const std::filesystem::path& directory);

@@ -250,7 +250,9 @@ Result<> LocalCluster::launch(const ProcessList& processes,
   std::vector<LaunchRequest> requests;
   for (const ProcessSpecification* process : processes) {
     RETURN_IF_ERROR(create_private_directory(get_data_directory(*process)));
-    RETURN_IF_ERROR(issue_process_key(topology_, *process, get_config_directory()));
+    RETURN_IF_ERROR(
+        issue_process_key(topology_, *process, get_config_directory(),
+                          /*may_self_attach=*/fs::exists(get_config_directory() / kClientKeyFile)));
     RETURN_IF_ERROR(write_process_config(topology_, *process, get_config_directory()));
     LaunchRequest& request = requests.emplace_back();
     request.executable = executable_;
