@@ -1,6 +1,7 @@
 """The clones of a much-used snapshot spread over the cells."""
 
 import random
+import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -32,6 +33,14 @@ def cluster(create_cluster, content):
 def list_imports(cluster):
     return [volume for volume in cluster.run_json("volume", "list")
             if volume["name"].startswith("imported-")]
+
+
+def test_import_can_neither_be_opened_nor_cloned(cluster):
+    cluster.run("volume", "clone", "template@base", "clone", "--cell", 1)
+    (path,) = (f"{volume['name']}@content" for volume in list_imports(cluster))
+    assert subprocess.run(["qemu-io", "-r", "-f", "raw", "-c", "read 0 512",
+                           cluster.get_uri(path)]).returncode != 0
+    assert "internal copy" in cluster.run("volume", "clone", path, "revived", check=False).stderr
 
 
 def test_clones_spread_once_there_are_many(cluster, content):

@@ -19,6 +19,8 @@ ConnectionTable::ConnectionTable(Runtime& runtime, const Credential& credential,
     : runtime_(runtime),
       credential_(credential),
       handlers_(std::move(handlers)),
+      throttle_(runtime, {std::bind_front(&ConnectionTable::deliver_frame, this),
+                          std::bind_front(&ConnectionTable::set_receive_paused, this)}),
       announcement_timer_(runtime.create_timer([this] { repeat_announcement(); })),
       close_timer_(runtime.create_timer([this] { report_closed_connections(); })) {
   announcement_timer_->start(kAnnouncementInterval);
@@ -102,10 +104,7 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
   channels_[id] = accept_channel(
       runtime_, std::move(stream), credential_, Service::kController,
       {.on_ready = [this, id] { announce_revocations(**channels_.find(id)); },
-       .on_frame =
-           [this, id](Frame& frame) {
-             handlers_.on_frame(id, (*channels_.find(id))->get_peer(), frame);
-           },
+       .on_frame = [this, id](Frame& frame) { throttle_.handle_frame(id, get_peer(id), frame); },
        .on_closed =
            [this, id](const Error& error) {
              if (error.code == kVersionMismatchCode) {
@@ -122,6 +121,19 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
                return check_peer_version(peer);
              });
            }});
+}
+
+void ConnectionTable::deliver_frame(ConnectionId id, Frame& frame) {
+  const auto* channel = channels_.find(id);
+  if (channel == nullptr) return;
+  const Principal& peer = (*channel)->get_peer();
+  if (may_send_to_controller(peer, frame.type)) return handlers_.on_frame(id, peer, frame);
+  log_event(LogLevel::kWarning, "request_denied", "key={} frame_type={}", peer.name, frame.type);
+  close(id, "its key may not send that frame");
+}
+
+void ConnectionTable::set_receive_paused(ConnectionId id, bool is_paused) {
+  if (const auto* channel = channels_.find(id)) (*channel)->set_receive_paused(is_paused);
 }
 
 void ConnectionTable::announce_leadership(Channel& channel) {

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/identifiers.h"
+#include "control/key_throttle.h"
 #include "control/state/indexed_map.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
@@ -17,7 +18,7 @@ namespace buddy {
 enum class ConnectionId : uint64_t {};
 
 // A controller's accepted channels. It announces the leadership on each, and closes those whose
-// peer has stopped reading or whose key is revoked.
+// peer has stopped reading, whose key is revoked, or whose key may not send a frame.
 class ConnectionTable {
  public:
   struct Handlers {
@@ -59,12 +60,18 @@ class ConnectionTable {
   bool is_open(ConnectionId id) const { return channels_.find(id) != nullptr; }
   // `id` is open, and has delivered a frame.
   const Principal& get_peer(ConnectionId id) const { return (*channels_.find(id))->get_peer(); }
+  ClusterKeyId get_cluster_key_id(ConnectionId id) const {
+    return (*channels_.find(id))->get_authentication().cluster_key_id;
+  }
+  KeyThrottle& get_throttle() { return throttle_; }
   size_t get_count() const { return channels_.size(); }
   // Connections that are accepted later have higher identifiers.
   ConnectionId get_last_id() const { return last_id_; }
 
  private:
   void accept_stream(std::unique_ptr<Stream> stream);
+  void deliver_frame(ConnectionId id, Frame& frame);
+  void set_receive_paused(ConnectionId id, bool is_paused);
   void announce_leadership(Channel& channel);
   // The announcement for a new channel, and after a change of the revocations.
   void announce_revocations(Channel& channel);
@@ -76,6 +83,7 @@ class ConnectionTable {
   Runtime& runtime_;
   Credential credential_;
   Handlers handlers_;
+  KeyThrottle throttle_;
   proto::Leadership leadership_;
   KeyTable revocations_;
   proto::KeyRecords signed_revocations_;

@@ -7,12 +7,18 @@
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
 #include "control/membership/silent_zone_notifier.h"
+#include "control/revocation_file.h"
 #include "control/state/settings.h"
 #include "rpc/rights.h"
 #include "rpc/route_limits.h"
 
 namespace buddy {
 namespace {
+
+size_t count_entries(const proto::RouteRequest& request) {
+  return request.names_size() + request.volumes_size() + request.unsubscribed_volumes_size() +
+         request.contested_volumes_size() + request.stalled_volumes_size();
+}
 
 class ControllerProcess final : public Controller {
  public:
@@ -39,7 +45,8 @@ class ControllerProcess final : public Controller {
             },
             [this](DiskId disk) { handle_overdue_heartbeat(disk); },
             [this](bool has_outage) { log_.set_outage(has_outage); }),
-        processes_(runtime, options_, log_, connections_),
+        processes_(runtime, options_, log_, connections_,
+                   std::bind_front(&ControllerProcess::handle_peer_revocations, this)),
         presence_(runtime, log_.get_state(), monitor_),
         query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},
         queries_(query_sources_) {
@@ -75,6 +82,7 @@ class ControllerProcess final : public Controller {
                                          query_sources_);
     }
     monitor_.set_leadership(log_.is_leader());
+    return_stored_revocations();
     // Thousands of gateways would delay the servers' reports, and each is about to get its routes.
     connections_.set_leadership(log_.is_leader(), get_state().term, [this](ConnectionId id) {
       const auto* subscriber = subscriptions_.get_subscribers().find(id);
@@ -89,10 +97,37 @@ class ControllerProcess final : public Controller {
     connections_.set_log_index(get_state().log_index);
     connections_.set_cells(options_.cell, count_cells(get_state(), options_.cell_count));
     if (changes == nullptr) presence_.handle_replaced_state();
-    if (changes == nullptr || changes->are_keys_changed)
-      connections_.enforce_keys(get_state().keys);
+    const bool are_keys_changed = changes == nullptr || changes->are_keys_changed;
+    if (are_keys_changed) connections_.enforce_keys(get_state().keys);
+    if (are_keys_changed || revocation_file_.get_cluster_id() != get_state().cluster_id)
+      store_log_revocations();
     prefetch_addresses(changes);
     if (leader_) leader_->handle_state_changes(*changes);
+  }
+
+  void store_log_revocations() {
+    revocation_file_.store_revocations(get_state().cluster_id,
+                                       get_state().keys.encode_revocations());
+  }
+
+  void handle_loaded_revocations() {
+    store_log_revocations();
+    return_stored_revocations();
+  }
+
+  // A standby reads the log only later, and may not reach it at all.
+  void handle_peer_revocations(uint64_t cluster_id, const proto::KeyRecords& records) {
+    const uint64_t stored_id = revocation_file_.get_cluster_id();
+    if (stored_id == 0 || stored_id == cluster_id)
+      revocation_file_.store_revocations(cluster_id, records);
+  }
+
+  // A restore may have removed them from the log.
+  void return_stored_revocations() {
+    if (!leader_ || revocation_file_.get_cluster_id() != get_state().cluster_id) return;
+    proto::KeyRecords records = revocation_file_.get_revocations();
+    sign_records(*connections_.get_own_key(), records);
+    leader_->handle_revocations(records);
   }
 
   // Also on a standby, which may become the leader while DNS is down.
@@ -120,6 +155,7 @@ class ControllerProcess final : public Controller {
     if (leader_) leader_->handle_closed_connection(connection);
   }
 
+  // `peer` may send frames of this type.
   void handle_frame(ConnectionId connection, const Principal& peer, const Frame& frame) {
     proto::RouteRequest route_request;
     proto::AdminRequest admin_request;
@@ -128,8 +164,7 @@ class ControllerProcess final : public Controller {
     proto::Leadership leadership;
     proto::KeyRecords revocations;
     proto::CellReport cell_report;
-    if (frame.type == FrameType::kServerMessage && has_right(peer, Right::kActAsServer) &&
-        frame.decode_message(server_message_)) {
+    if (frame.type == FrameType::kServerMessage && frame.decode_message(server_message_)) {
       if (server_message_.has_registration()) {
         const Result<> result =
             check_server_name(peer, server_message_.registration().description().name());
@@ -150,21 +185,21 @@ class ControllerProcess final : public Controller {
       }
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request) &&
                is_within_limits(route_request)) {
+      connections_.get_throttle().add_cost(peer, count_entries(route_request));
       processes_.handle_route_request(connection);
-      subscriptions_.handle_request(connection, route_request);
+      subscriptions_.handle_request(connection, peer, route_request);
       if (leader_) leader_->handle_route_request(connection, route_request);
     } else if (frame.type == FrameType::kStandbyRouteRequest &&
                frame.decode_message(route_request) && is_within_limits(route_request)) {
+      connections_.get_throttle().add_cost(peer, count_entries(route_request));
       answer_standby_request(connection, route_request);
     } else if (frame.type == FrameType::kLeadership && frame.decode_message(leadership) &&
                (has_right(peer, Right::kActAsController) || !leadership.is_leader())) {
       leadership.is_leader() ? log_.record_leader_heartbeat(leadership.term())
                              : log_.record_client_term(leadership.followed_term());
-    } else if (frame.type == FrameType::kRevocations && has_right(peer, Right::kActAsServer) &&
-               frame.decode_message(revocations)) {
+    } else if (frame.type == FrameType::kRevocations && frame.decode_message(revocations)) {
       if (leader_) leader_->handle_revocations(revocations);
-    } else if (frame.type == FrameType::kCellReport && has_right(peer, Right::kActAsController) &&
-               frame.decode_message(cell_report)) {
+    } else if (frame.type == FrameType::kCellReport && frame.decode_message(cell_report)) {
       if (leader_) leader_->handle_cell_report(connection, std::move(cell_report));
     } else if (frame.type == FrameType::kTestReport &&
                get_state().cluster_version >= kTestVersion) {
@@ -174,7 +209,7 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kAdminReply && frame.decode_message(admin_reply)) {
       gateway_relay_.handle_reply(connection, admin_reply);
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
-      if (const Result<> result = check_right(peer, get_required_right(admin_request)); !result) {
+      if (const Result<> result = check_request_right(connection, admin_request); !result) {
         log_event(LogLevel::kWarning, "request_denied", "error=\"{}\"", result.error().message);
         return send_admin_result(connections_, connection, admin_request.request_id(), result);
       }
@@ -183,7 +218,7 @@ class ControllerProcess final : public Controller {
         return vouch_for_log_members(connection, admin_request);
       }
       if (leader_ && GatewayRelay::is_relayed(admin_request)) {
-        return gateway_relay_.handle_request(connection, admin_request);
+        return gateway_relay_.handle_request(connection, admin_request, leader_->get_gateways());
       }
       const bool replaces_empty_cluster =
           admin_request.has_restore_backup() && get_state().disks_by_index.empty();
@@ -194,6 +229,14 @@ class ControllerProcess final : public Controller {
       connections_.close(connection,
                          fmt::format("frame type {} is malformed or not allowed", frame.type));
     }
+  }
+
+  Result<> check_request_right(ConnectionId connection, const proto::AdminRequest& request) const {
+    const Principal& peer = connections_.get_peer(connection);
+    RETURN_IF_ERROR(check_right(peer, get_required_right(request)));
+    // Only this request takes effect while the log, which has the revocations, cannot be read.
+    if (!request.has_vouch_for_log_members()) return {};
+    return revocation_file_.check_key(peer, connections_.get_cluster_key_id(connection));
   }
 
   bool may_speak_for(const Principal& peer, const proto::Heartbeat& heartbeat) const {
@@ -242,6 +285,8 @@ class ControllerProcess final : public Controller {
   bool is_handling_close_ = false;
   std::unique_ptr<Leader> leader_;
   std::optional<BackupReceiver> backup_receiver_;
+  RevocationFile revocation_file_{runtime_, options_.revocations_path,
+                                  [this] { handle_loaded_revocations(); }};
   // Reused, so that parsing allocates little.
   proto::ServerMessage server_message_;
 };

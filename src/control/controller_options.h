@@ -34,6 +34,8 @@ struct ControllerOptions {
   Credential credential;
   // A small file with the highest log position that this controller has seen.
   std::string position_path;
+  // See RevocationFile. Optional.
+  std::string revocations_path;
 
   // Overrides the default settings when this controller creates the cluster on an empty log.
   proto::ClusterSettings initial_settings;

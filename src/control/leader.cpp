@@ -100,7 +100,8 @@ void Leader::handle_test_report(ConnectionId connection) {
   context_.queue.add_entry(std::move(entry));
 }
 
-void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
+void Leader::handle_route_request(ConnectionId connection, proto::RouteRequest& request) {
+  gateways_.remove_foreign_reports(context_.connections.get_peer(connection), request);
   routes_.handle_request(connection, request);
   volume_statistics_.record_client_stalls(request, context_.runtime.get_time());
 }

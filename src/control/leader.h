@@ -23,10 +23,12 @@ class Leader {
          const QueryService::Sources& sources);
 
   QueryService& get_queries() { return queries_; }
+  const VolumeGateways& get_gateways() const { return gateways_; }
 
   void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
   void handle_test_report(ConnectionId connection);
-  void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
+  // Removes the reports that the sender's key may not make from `request`.
+  void handle_route_request(ConnectionId connection, proto::RouteRequest& request);
   void handle_revocations(const proto::KeyRecords& records);
   void handle_cell_report(ConnectionId connection, proto::CellReport report);
   void handle_admin_request(ConnectionId connection, proto::AdminRequest request);

@@ -19,6 +19,7 @@ Result<> run_controller(const ControllerConfig& config) {
   ControllerOptions options = config.options;
   options.get_log_members = [&] { return (*monitor)->get_members(); };
   options.are_processes_known = true;
+  options.revocations_path = config.data_directory + "/revocations";
   options.vouch_for_log_member = std::bind_front(&EtcdMonitor::vouch_for_member, monitor->get());
   auto controller = start_controller(**loop, std::move(options), std::move(*log));
   RETURN_IF_ERROR(controller);

@@ -1,79 +1,24 @@
 // No administrative request, route request or client request may crash a controller or a server,
-// or keep it from starting again.
-
-#include <fuzzer/FuzzedDataProvider.h>
+// or keep it from starting again. A key that may neither manage nor use the volume changes nothing.
 
 #include "common/check.h"
+#include "rpc/admin_ticket.h"
 #include "rpc/client_messages.h"
+#include "rpc/rights.h"
 #include "simulator/cluster/deployment.h"
+#include "simulator/random_message.h"
 
 namespace buddy {
 namespace {
 
-using google::protobuf::FieldDescriptor;
-using google::protobuf::Message;
-
 constexpr size_t kMaxRequestCount = 24;
 constexpr size_t kMaxPayloadWordCount = 16;
 
-// Prefers the values that pass a first check, and those at which arithmetic overflows.
-uint64_t consume_number(FuzzedDataProvider& input) {
-  const auto selector = input.ConsumeIntegral<uint8_t>();
-  if (selector < 128) return selector % 8;
-  if (selector == 255) return input.ConsumeIntegral<uint64_t>();
-  const uint64_t power = uint64_t{1} << (selector % 64);
-  return input.PickValueInArray({power, power - 1, power + 1, -power});
-}
-
-std::string consume_text(FuzzedDataProvider& input) {
-  const std::string name = input.PickValueInArray(
-      {"disk", "clone", "first", "second", "disk@first", "server-0", "server-1", "zone-0", ""});
-  return name.empty() ? input.ConsumeRandomLengthString(300) : name;
-}
-
-void add_random_fields(FuzzedDataProvider& input, Message& message, size_t max_count);
-
-void add_random_value(FuzzedDataProvider& input, Message& message, const FieldDescriptor* field) {
-  using Reflection = google::protobuf::Reflection;
-  const Reflection* reflection = message.GetReflection();
-  const auto store_value = [&](auto add, auto set, auto value) {
-    (reflection->*(field->is_repeated() ? add : set))(&message, field, value);
-  };
-  switch (field->cpp_type()) {
-    case FieldDescriptor::CPPTYPE_MESSAGE:
-      return add_random_fields(input,
-                               field->is_repeated() ? *reflection->AddMessage(&message, field)
-                                                    : *reflection->MutableMessage(&message, field),
-                               /*max_count=*/4);
-    case FieldDescriptor::CPPTYPE_STRING:
-      return store_value(&Reflection::AddString, &Reflection::SetString, consume_text(input));
-    case FieldDescriptor::CPPTYPE_BOOL:
-      return store_value(&Reflection::AddBool, &Reflection::SetBool, input.ConsumeBool());
-    case FieldDescriptor::CPPTYPE_ENUM:
-      return store_value(&Reflection::AddEnumValue, &Reflection::SetEnumValue,
-                         consume_number(input));
-    case FieldDescriptor::CPPTYPE_DOUBLE: {
-      const uint64_t number = consume_number(input);
-      return store_value(
-          &Reflection::AddDouble, &Reflection::SetDouble,
-          input.ConsumeBool() ? std::bit_cast<double>(number) : static_cast<double>(number));
-    }
-    case FieldDescriptor::CPPTYPE_INT64:
-      return store_value(&Reflection::AddInt64, &Reflection::SetInt64, consume_number(input));
-    case FieldDescriptor::CPPTYPE_UINT32:
-      return store_value(&Reflection::AddUInt32, &Reflection::SetUInt32, consume_number(input));
-    default:
-      return store_value(&Reflection::AddUInt64, &Reflection::SetUInt64, consume_number(input));
-  }
-}
-
-void add_random_fields(FuzzedDataProvider& input, Message& message, size_t max_count) {
-  const auto* descriptor = message.GetDescriptor();
-  if (descriptor->field_count() == 0) return;
-  for (auto count = input.ConsumeIntegralInRange<size_t>(1, max_count); count > 0; --count) {
-    const int index = input.ConsumeIntegralInRange(0, descriptor->field_count() - 1);
-    add_random_value(input, message, descriptor->field(index));
-  }
+Credential consume_credential(FuzzedDataProvider& input) {
+  const KeyRole role =
+      input.PickValueInArray({KeyRole::kAdministrator, KeyRole::kAdministrator, KeyRole::kServer,
+                              KeyRole::kGateway, KeyRole::kOrchestrator, KeyRole::kReadOnly});
+  return derive_credential(Deployment::get_credential(), {"sender", role});
 }
 
 class RequestSender {
@@ -89,6 +34,7 @@ class RequestSender {
     const ClusterState& state = cluster_.get_state();
     const Volume& volume = *state.volumes.find(state.volume_ids.at("disk"));
     volume_ = volume.id;
+    last_change_id_ = state.recent_requests.back().id();
     last_reply_.epoch = volume.epoch;
     for (const DiskId disk : {volume.primary, volume.buddy}) {
       servers_.push_back(open_channel(state.disks.find(disk)->address, Service::kServer));
@@ -108,6 +54,8 @@ class RequestSender {
 
   void verify_restart() {
     world_.run_for(200ms);
+    if (is_sender_powerless())
+      CHECK_EQ(cluster_.get_state().recent_requests.back().id(), last_change_id_);
     for (SimulatedProcess* process : cluster_.list_processes()) {
       process->kill();
       process->start();
@@ -119,6 +67,24 @@ class RequestSender {
   }
 
  private:
+  bool is_sender_powerless() const {
+    const Principal principal = credential_.get_key()->principal;
+    return !has_right(principal, Right::kManageVolumes) &&
+           !has_right(principal, Right::kUseAnyVolume);
+  }
+
+  void handle_admin_reply(const Frame& frame) {
+    proto::AdminReply reply;
+    CHECK(frame.decode_message(reply));
+    if (reply.request_id() == admin_request_.request_id() && reply.has_ticket() &&
+        adopt_ticket(admin_request_, reply))
+      send_to_controllers(FrameType::kAdminRequest, admin_request_);
+  }
+
+  void send_to_controllers(FrameType type, const google::protobuf::Message& message) {
+    for (const auto& channel : controllers_) channel->send_message(type, message);
+  }
+
   void execute_request(const proto::AdminRequest& request) {
     // The cluster's own administrator repeats malformed requests, which close its connection.
     SimulatedAdministrator administrator(host_, cluster_.get_controller_addresses(),
@@ -133,27 +99,34 @@ class RequestSender {
 
   std::unique_ptr<Channel> open_channel(const std::string& address, Service service) {
     const auto on_frame = [this](Frame& frame) {
+      if (frame.type == FrameType::kAdminReply) return handle_admin_reply(frame);
       ClientReply reply;
       if (frame.type == ClientReply::kType && frame.decode_header(reply) && reply.epoch != Epoch{})
         last_reply_ = reply;
       proto::AttachmentResult result;
-      if (frame.decode_message(result) && result.has_attachment()) last_result_ = result;
+      if (frame.type != ClientReply::kType || !frame.decode_message(result) ||
+          !result.has_attachment())
+        return;
+      CHECK(!is_sender_powerless());
+      last_result_ = result;
     };
-    return connect_channel(host_, address, Deployment::get_credential(), service,
+    return connect_channel(host_, address, credential_, service,
                            {.on_frame = on_frame, .on_closed = [](const Error&) {}});
   }
 
   void send_admin_request() {
-    proto::AdminRequest request;
-    add_random_fields(input_, request, /*max_count=*/2);
-    cluster_.get_administrator().submit_request(request);
+    admin_request_.Clear();
+    admin_request_.set_request_id(host_.generate_random());
+    add_random_fields(input_, admin_request_, /*max_count=*/2);
+    send_to_controllers(FrameType::kAdminRequest, admin_request_);
   }
 
   void send_route_request() {
     proto::RouteRequest request;
     add_random_fields(input_, request, /*max_count=*/4);
-    for (const auto& channel : controllers_)
-      channel->send_message(FrameType::kRouteRequest, request);
+    send_to_controllers(
+        input_.PickValueInArray({FrameType::kRouteRequest, FrameType::kStandbyRouteRequest}),
+        request);
   }
 
   // The fencing values are relative to the last replies', so that most requests pass the checks.
@@ -196,7 +169,10 @@ class RequestSender {
   Deployment cluster_{{.server_count = 3, .client_count = 0, .capacity_bytes = kGiB}};
   SimulatedWorld& world_ = cluster_.get_world();
   SimulatedHost& host_ = world_.add_host("sender");
+  const Credential credential_ = consume_credential(input_);
   VolumeId volume_{};
+  uint64_t last_change_id_ = 0;
+  proto::AdminRequest admin_request_;
   ClientReply last_reply_;
   proto::AttachmentResult last_result_;
   uint64_t request_count_ = 0;

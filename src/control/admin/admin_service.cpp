@@ -12,7 +12,7 @@ namespace {
 
 using Request = proto::AdminRequest;
 
-constexpr size_t kMaxWaitingBytes = 64 * kMiB;
+constexpr size_t kMaxWaitingBytesPerKey = 64 * kMiB;
 constexpr size_t kCallOverheadBytes = 4 * kKiB;
 constexpr size_t kMaxQueuedRecordCount = 2;
 constexpr Duration kRetryInterval = 5ms;
@@ -52,15 +52,16 @@ AdminService::AdminService(LeaderContext& context, ChangeWriter& changes, Volume
 
 void AdminService::handle_request(ConnectionId connection, Request request) {
   const size_t size_bytes = request.ByteSizeLong() + kCallOverheadBytes;
-  if (waiting_bytes_ + size_bytes > kMaxWaitingBytes) {
+  CallQueue& queue = queues_[request.key_name()];
+  if (queue.size_bytes + size_bytes > kMaxWaitingBytesPerKey) {
     return send_admin_result(
         context_.connections, connection, request.request_id(),
-        make_error(ErrorCode::kUnavailable, "the controller is busy with {} waiting requests",
-                   waiting_calls_.size()));
+        make_error(ErrorCode::kUnavailable,
+                   "the controller is busy with {} waiting requests of key '{}'",
+                   queue.calls.size(), request.key_name()));
   }
-  waiting_bytes_ += size_bytes;
-  waiting_calls_.push_back(
-      {connection, std::move(request), size_bytes, context_.runtime.get_time()});
+  queue.size_bytes += size_bytes;
+  queue.calls.push_back({connection, std::move(request), size_bytes, context_.runtime.get_time()});
   timer_->start(0s);
 }
 
@@ -70,26 +71,40 @@ void AdminService::handle_closed_connection(ConnectionId connection) {
 }
 
 void AdminService::execute_waiting_calls() {
+  bool has_executed = false;
   if (context_.log.is_leadership_confirmed()) {
-    const MonotonicTime now = context_.runtime.get_time();
-    waiting_calls_.remove_if([&](const Call& call) {
-      const Result<> verification = needs_verified_log(call.request) ? log_verifier_.check_answers()
-                                    : call.request.has_list_servers() ? log_verifier_.check_cell()
-                                                                      : Result<>();
+    for (auto& [key_name, queue] : queues_) has_executed |= execute_next_call(queue);
+  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.calls.empty(); });
+  if (!queues_.empty()) timer_->start(has_executed ? 0s : kRetryInterval);
+}
+
+bool AdminService::execute_next_call(CallQueue& queue) {
+  const MonotonicTime now = context_.runtime.get_time();
+  bool has_executed = false;
+  for (auto call = queue.calls.begin(); call != queue.calls.end() && !has_executed;) {
+    const Request& request = call->request;
+    // Otherwise the call would only compute a reply that nobody gets.
+    if (request.has_ticket() || context_.connections.is_open(call->connection)) {
+      const Result<> verification = needs_verified_log(request)  ? log_verifier_.check_answers()
+                                    : request.has_list_servers() ? log_verifier_.check_cell()
+                                                                 : Result<>();
       const bool is_blocked = !verification;
       // A change with a ticket may have been applied, or may still be, so it cannot be refused.
-      if (is_blocked ? call.request.has_ticket() || now < call.arrival_time + kReconnectTimeout
-                     : must_wait(call.request)) {
-        return false;
+      if (is_blocked ? request.has_ticket() || now < call->arrival_time + kReconnectTimeout
+                     : must_wait(request)) {
+        ++call;
+        continue;
       }
-      const Result<> result = is_blocked ? verification : execute_call(call);
-      if (!result) send_result(call, result);
-      if (call.request.has_ticket()) creator_.end_claim(call.request.request_id());
-      waiting_bytes_ -= call.size_bytes;
-      return true;
-    });
+      const Result<> result = is_blocked ? verification : execute_call(*call);
+      if (!result) send_result(*call, result);
+      if (request.has_ticket()) creator_.end_claim(request.request_id());
+      has_executed = true;
+    }
+    queue.size_bytes -= call->size_bytes;
+    call = queue.calls.erase(call);
   }
-  if (!waiting_calls_.empty()) timer_->start(kRetryInterval);
+  return has_executed;
 }
 
 bool AdminService::must_wait(const Request& request) {
@@ -178,6 +193,14 @@ Result<> AdminService::execute_change(const Call& call) {
     context_.queue.call_when_applied([this, call] { send_ticket(call); });
   } else if (is_request_applied(context_.state, request.request_id())) {
     send_change_reply(call);
+  } else if (request.ticket().number() > get_last_ticket_number()) {
+    // Recording it would make all later tickets expire. Only an append shows that no successor has
+    // issued it.
+    context_.queue.call_when_applied([this, call] {
+      send_result(call, make_error(ErrorCode::kFailedPrecondition,
+                                   "no leader of this control log has issued ticket {}",
+                                   call.request.ticket().number()));
+    });
   } else {
     RETURN_IF_ERROR(check_ticket(context_.state, request));
     if (is_log_trusted_by(request)) log_verifier_.trust_log();
@@ -201,12 +224,17 @@ Result<> AdminService::execute_change(const Call& call) {
   return {};
 }
 
+uint64_t AdminService::get_last_ticket_number() const {
+  return to_integer(make_epoch(context_.state.term, ticket_count_));
+}
+
 void AdminService::send_ticket(const Call& call) {
+  ++ticket_count_;
   proto::AdminReply reply;
   reply.set_request_id(call.request.request_id());
   reply.set_error_code(static_cast<uint32_t>(ErrorCode::kFailedPrecondition));
   reply.set_error_message("the change has no ticket: use the buddy command of this version");
-  reply.mutable_ticket()->set_number(to_integer(make_epoch(context_.state.term, ++ticket_count_)));
+  reply.mutable_ticket()->set_number(get_last_ticket_number());
   reply.mutable_ticket()->set_last_volume_id(to_integer(context_.state.last_volume_id));
   if (call.request.has_confirm_volume()) {
     const auto volume = find_volume(context_.state, call.request.confirm_volume().name());

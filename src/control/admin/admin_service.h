@@ -6,8 +6,12 @@
 // answer, and while the log queue is long, so that commits never wait behind bulk creation. A
 // change also waits for queued changes of the same object, so that it is checked against the state
 // to which it will apply. Most requests also wait for LogVerifier.
+//
+// Each key has a queue of its own, of which one call runs per loop iteration. So no key delays a
+// failover or another key's calls by more than one call.
 
 #include <list>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -39,12 +43,20 @@ class AdminService {
     MonotonicTime arrival_time;
   };
 
+  struct CallQueue {
+    std::list<Call> calls;
+    size_t size_bytes = 0;
+  };
+
   void execute_waiting_calls();
+  // Returns whether a call was ready.
+  bool execute_next_call(CallQueue& queue);
   bool must_wait(const proto::AdminRequest& request);
   // Unless it fails, it has sent the reply or arranged for it.
   Result<> execute_call(const Call& call);
   Result<> execute_import_call(const Call& call);
   Result<> execute_change(const Call& call);
+  uint64_t get_last_ticket_number() const;
   void send_ticket(const Call& call);
   void send_result(const Call& call, const Result<>& result);
   // Replies once the recorded change has had its effect.
@@ -61,8 +73,7 @@ class AdminService {
   GatewaySurvey& survey_;
   ImportService* const imports_;
   BackupSender backups_;
-  std::list<Call> waiting_calls_;
-  size_t waiting_bytes_ = 0;
+  std::map<std::string, CallQueue> queues_;  // By key name.
   uint64_t ticket_count_ = 0;
   // The changes whose outcome is in the log queue.
   std::set<uint64_t> pending_request_ids_;

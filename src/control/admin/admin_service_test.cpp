@@ -216,7 +216,7 @@ TEST_F(AdminTest, RefusesRemovalWhileDamageOfTheOtherCopyIsBeingRecorded) {
   send(buddy, "damage_report <copies <volume: 1 block_count: 1>>");
   ASSERT_TRUE(get_state().disks.find(buddy.get_disk())->damage.copies().empty());
   EXPECT_THAT(call("set_server_mode <name: '{}' mode: MODE_REMOVED> ticket <number: {}>",
-                   primary.host.get_name(), make_epoch(get_state().term, 1000))
+                   primary.host.get_name(), get_state().recent_requests.back().ticket_number())
                   .error_message(),
               HasSubstr(": v0;"));
 }

@@ -4,8 +4,9 @@
 
 namespace buddy {
 
-void GatewayRelay::handle_request(ConnectionId connection, const proto::AdminRequest& request) {
-  const Result<std::set<ConnectionId>> gateways = select_gateways(request);
+void GatewayRelay::handle_request(ConnectionId connection, const proto::AdminRequest& request,
+                                  const VolumeGateways& attachments) {
+  const Result<std::set<ConnectionId>> gateways = select_gateways(request, attachments);
   if (!gateways || gateways->empty()) {
     return send_admin_result(connections_, connection, request.request_id(),
                              gateways.map([](const auto&) {}));
@@ -39,7 +40,7 @@ void GatewayRelay::handle_closed_connection(ConnectionId connection) {
 }
 
 Result<std::set<ConnectionId>> GatewayRelay::select_gateways(
-    const proto::AdminRequest& request) const {
+    const proto::AdminRequest& request, const VolumeGateways& attachments) const {
   if (request.has_open_socket()) {
     const std::string& name = request.open_socket().gateway();
     const ConnectionId gateway = processes_.find_gateway_connection(name);
@@ -49,13 +50,25 @@ Result<std::set<ConnectionId>> GatewayRelay::select_gateways(
   // A gateway follows the route of each volume for which it has a socket or a connection.
   const proto::ShowVolume& subject =
       request.has_list_guests() ? request.list_guests() : request.check_sockets();
-  return find_volume(state_, subject.name()).map([&](const Volume* volume) {
-    std::set<ConnectionId> gateways;
-    for (const ConnectionId subscriber : subscriptions_.get_connections(volume->id)) {
-      if (processes_.is_gateway(subscriber)) gateways.insert(subscriber);
+  const Result<const Volume*> volume = find_volume(state_, subject.name());
+  RETURN_IF_ERROR(volume);
+  std::set<ConnectionId> gateways;
+  for (const ConnectionId subscriber : subscriptions_.get_connections((*volume)->id)) {
+    if (!connections_.is_open(subscriber) || !processes_.is_gateway(subscriber)) continue;
+    // The request reveals the volume's name, and the reply becomes part of its description.
+    const Principal& peer = connections_.get_peer(subscriber);
+    const std::optional<bool> has_right = attachments.may_use_volume(peer, **volume);
+    if (!has_right.has_value() && request.has_list_guests()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the servers of volume '{}' have not reported its attachments yet",
+                        subject.name());
     }
-    return gateways;
-  });
+    if (has_right == true ||
+        (request.has_check_sockets() && attachments.was_detached(peer, **volume))) {
+      gateways.insert(subscriber);
+    }
+  }
+  return gateways;
 }
 
 void GatewayRelay::merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/membership/process_registry.h"
+#include "control/membership/volume_gateways.h"
 #include "control/routing/subscription_table.h"
 #include "rpc/admin.pb.h"
 
@@ -29,7 +30,8 @@ class GatewayRelay {
   }
 
   // A connection may have several unanswered requests, because an API shares one among its callers.
-  void handle_request(ConnectionId connection, const proto::AdminRequest& request);
+  void handle_request(ConnectionId connection, const proto::AdminRequest& request,
+                      const VolumeGateways& attachments);
   void handle_reply(ConnectionId gateway, const proto::AdminReply& reply);
   void handle_closed_connection(ConnectionId connection);
 
@@ -40,7 +42,8 @@ class GatewayRelay {
     proto::AdminReply reply{};  // It has an error if any gateway's has.
   };
 
-  Result<std::set<ConnectionId>> select_gateways(const proto::AdminRequest& request) const;
+  Result<std::set<ConnectionId>> select_gateways(const proto::AdminRequest& request,
+                                                 const VolumeGateways& attachments) const;
   // Also answers the callers for which `gateway` was the last to answer.
   void merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
                    const proto::AdminReply& reply);

@@ -55,7 +55,7 @@ ImportService::ImportService(LeaderContext& context, ServerSessions& sessions,
 
 Result<proto::Template> ImportService::describe_template(const proto::DescribeTemplate& request) {
   const Result<proto::SnapshotReference> reference =
-      resolve_snapshot(context_.state, request.path());
+      resolve_visible_snapshot(context_.state, request.path());
   RETURN_IF_ERROR(reference);
   const Volume& volume = *context_.state.volumes.find(VolumeId{reference->volume()});
   RETURN_IF_ERROR(check_name_confirmed(context_.state, volume.name));

@@ -68,6 +68,16 @@ Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
   return reference;
 }
 
+Result<proto::SnapshotReference> resolve_visible_snapshot(const ClusterState& state,
+                                                          std::string_view path) {
+  Result<proto::SnapshotReference> snapshot = resolve_snapshot(state, path);
+  RETURN_IF_ERROR(snapshot);
+  const proto::Lineage& lineage = state.volumes.find(VolumeId{snapshot->volume()})->get_lineage();
+  if (!lineage.has_import()) return snapshot;
+  return make_error(ErrorCode::kNotFound, "'{}' is an internal copy: use its source {}", path,
+                    quote_text(lineage.import().path()));
+}
+
 Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::string_view path) {
   Result<proto::SnapshotReference> parent = resolve_snapshot(state, path);
   RETURN_IF_ERROR(parent);

@@ -23,6 +23,11 @@ Result<> check_confirmed(const Volume& volume);
 // Fails unless `path` is VOLUME@SNAPSHOT and that snapshot can be read.
 Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state, std::string_view path);
 
+// Like resolve_snapshot, for a path that a user has given. An import's snapshot does not exist for
+// users, because it outlasts the deletion of its source.
+Result<proto::SnapshotReference> resolve_visible_snapshot(const ClusterState& state,
+                                                          std::string_view path);
+
 // Like resolve_snapshot, but also fails if a further clone would exceed the limit on generations.
 Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::string_view path);
 

@@ -26,8 +26,10 @@ const char* get_state_name(const LogMember& member) {
 
 }  // namespace
 
-ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& options,
-                                 const ReplicatedLog& log, ConnectionTable& connections)
+ProcessRegistry::ProcessRegistry(
+    Runtime& runtime, const ControllerOptions& options, const ReplicatedLog& log,
+    ConnectionTable& connections,
+    std::function<void(uint64_t, const proto::KeyRecords&)> on_revocations)
     : runtime_(runtime), options_(options), log_(log), connections_(connections) {
   std::vector<std::string> peer_addresses = options.controller_addresses;
   proto::ProcessStatus& self = *own_report_.mutable_process();
@@ -46,7 +48,9 @@ ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& opti
     peer.set_address(address);
   }
   peers_ = connect_controllers(runtime, std::move(peer_addresses), options.credential,
-                               {.on_session_started = [] {}, .on_frame = [](Frame&) {}});
+                               {.on_session_started = [] {},
+                                .on_frame = [](Frame&) {},
+                                .on_revocations = std::move(on_revocations)});
   timer_ = runtime.create_timer([this] { send_report(); });
   timer_->start(0s);
 }

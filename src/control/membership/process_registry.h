@@ -17,8 +17,10 @@ inline constexpr const char* kRolledBackLogError =
 // durable, and only LogVerifier decides by it.
 class ProcessRegistry {
  public:
+  // `on_revocations` receives those that another controller announces, and its cluster.
   ProcessRegistry(Runtime& runtime, const ControllerOptions& options, const ReplicatedLog& log,
-                  ConnectionTable& connections);
+                  ConnectionTable& connections,
+                  std::function<void(uint64_t, const proto::KeyRecords&)> on_revocations);
 
   void handle_report(ConnectionId connection, const Principal& peer, proto::ProcessReport report);
   // The connection belongs to a gateway or to a program that uses the client library.

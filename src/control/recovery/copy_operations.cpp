@@ -119,7 +119,7 @@ bool CopyOperations::is_volume_busy(VolumeId id) const {
 }
 
 std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
-  const std::string_view client_zone = routes_.get_subscriptions().get_client_zone(volume.id);
+  const std::string_view client_zone = routes_.get_client_zone(volume);
   return client_zone.empty() ? volume.preferred_zone : client_zone;
 }
 

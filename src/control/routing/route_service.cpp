@@ -18,7 +18,9 @@ constexpr int kNamePageSize = 1000;
 constexpr Duration kDeferredLookupInterval = 100ms;
 // The primary's report of a new attachment may arrive after its client's lookup.
 constexpr Duration kDenialDelay = 500ms;
-constexpr size_t kMaxDeferredNamesPerSession = 65'536;
+constexpr size_t kMaxDeferredLookupsPerSession = 65'536;
+// For KeyThrottle: listing or skipping this many names costs as much as one route.
+constexpr size_t kNamesPerRoute = 8;
 
 // No client may open one.
 bool is_import(const ClusterState& state, VolumeId volume) {
@@ -134,13 +136,14 @@ void RouteService::answer_lookups(ConnectionId connection,
     }
     DeferredLookup& lookup = session.deferred_lookups[name];
     lookup = {lookup.count + 1, context_.runtime.get_time()};
+    ++session.deferred_lookup_count;
     schedule_deferred_lookups();
   }
   flush_outbox(session);
   // A client repeats only the lookups that have not timed out.
-  if (session.deferred_lookups.size() > kMaxDeferredNamesPerSession) {
-    context_.connections.close(
-        connection, fmt::format("more than {} names await an answer", kMaxDeferredNamesPerSession));
+  if (session.deferred_lookup_count > kMaxDeferredLookupsPerSession) {
+    context_.connections.close(connection, fmt::format("more than {} lookups await an answer",
+                                                       kMaxDeferredLookupsPerSession));
   }
 }
 
@@ -181,7 +184,7 @@ void RouteService::send_verdict(Session& session, const std::string& name, Looku
 }
 
 void RouteService::answer_lookup(Session& session, const std::string& name) {
-  if (const auto snapshot = resolve_snapshot(context_.state, name)) {
+  if (const auto snapshot = resolve_visible_snapshot(context_.state, name)) {
     proto::Route& route = *get_outbox(session).add_routes();
     route.set_name(name);
     route.set_has_duplicate_name(log_verifier_.may_be_duplicate(get_volume_name(name)));
@@ -223,7 +226,11 @@ void RouteService::schedule_deferred_lookups() {
 void RouteService::answer_deferred_lookups() {
   if (!log_verifier_.check_answers()) return schedule_deferred_lookups();
   for (auto& [connection, session] : sessions_) {
-    add_requested_page(session);
+    if (!context_.connections.is_open(connection)) continue;
+    if (session.requested_page && !context_.connections.get_throttle().is_throttled(
+                                      context_.connections.get_peer(connection))) {
+      add_requested_page(session);
+    }
     auto& lookups = session.deferred_lookups;
     for (auto lookup = lookups.begin(); lookup != lookups.end();) {
       const auto& [name, deferred] = *lookup;
@@ -235,10 +242,11 @@ void RouteService::answer_deferred_lookups() {
         continue;
       }
       for (size_t count = 0; count < deferred.count; ++count) send_verdict(session, name, verdict);
+      session.deferred_lookup_count -= deferred.count;
       lookup = lookups.erase(lookup);
     }
     flush_outbox(session);
-    if (!lookups.empty()) schedule_deferred_lookups();
+    if (!lookups.empty() || session.requested_page) schedule_deferred_lookups();
   }
 }
 
@@ -285,6 +293,18 @@ void RouteService::announce_address(const Disk& disk) {
   }
 }
 
+std::string_view RouteService::get_client_zone(const Volume& volume) const {
+  const ConnectionTable& connections = context_.connections;
+  for (const ConnectionId connection : subscriptions_.get_connections(volume.id)) {
+    // An unknown right counts, so that a takeover changes no placement.
+    if (connections.is_open(connection) &&
+        gateways_.may_use_volume(connections.get_peer(connection), volume) != false) {
+      return subscriptions_.get_subscribers().find(connection)->zone;
+    }
+  }
+  return {};
+}
+
 proto::RouteUpdate& RouteService::get_outbox(Session& session) {
   if (outbox_.routes_size() + outbox_.unknown_names_size() + outbox_.denied_names_size() +
           outbox_.deleted_volumes_size() + outbox_.referrals_size() >=
@@ -326,11 +346,14 @@ void RouteService::add_route(Session& session, const Volume& volume, bool includ
 
 void RouteService::add_requested_page(Session& session) {
   const std::optional<std::string> after_name = std::exchange(session.requested_page, {});
-  if (!after_name) return;
+  if (!after_name || !context_.connections.is_open(session.connection)) return;
+  // Sending may close the connection.
+  const Principal peer = context_.connections.get_peer(session.connection);
+  size_t visited_count = 0;
   const auto& volume_ids = context_.state.volume_ids;
   proto::NamePage& page = *get_outbox(session).mutable_name_page();
   for (auto entry = volume_ids.upper_bound(*after_name);
-       entry != volume_ids.end() && page.names_size() < kNamePageSize; ++entry) {
+       entry != volume_ids.end() && page.names_size() < kNamePageSize; ++entry, ++visited_count) {
     if (is_import(context_.state, entry->second)) continue;
     if (session.confining_gateway.empty() ||
         gateways_.is_attached(*context_.state.volumes.find(entry->second),
@@ -338,6 +361,7 @@ void RouteService::add_requested_page(Session& session) {
       page.add_names(entry->first);
     }
   }
+  context_.connections.get_throttle().add_cost(peer, visited_count / kNamesPerRoute);
 }
 
 }  // namespace buddy

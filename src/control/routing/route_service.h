@@ -32,6 +32,8 @@ class RouteService {
   void push_route(VolumeId volume, WorkClass work_class);
   void announce_address(const Disk& disk);
   const SubscriptionTable& get_subscriptions() const { return subscriptions_; }
+  // The zone of the longest-subscribed client that may use the volume's data, or an empty one.
+  std::string_view get_client_zone(const Volume& volume) const;
 
  private:
   struct DeferredLookup {
@@ -52,6 +54,7 @@ class RouteService {
     // The names that have been looked up without an answer, because the log is unverified, a
     // restore has not yet established their volume, or its attachments may not have been reported.
     std::map<std::string, DeferredLookup> deferred_lookups;
+    size_t deferred_lookup_count = 0;  // The sum of their counts.
     // The list_names_after of a request that has no answer yet.
     std::optional<std::string> requested_page;
   };

@@ -261,7 +261,7 @@ TEST_F(RestartedMemberTest, DelayedConfirmationKeepsACopyThatDivergedLater) {
   delayed.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
   delayed.mutable_confirm_volume()->set_is_forced(true);
   // A valid ticket from before the divergence is known.
-  delayed.mutable_ticket()->set_number(to_integer(make_epoch(cluster->get_state().term, 1000)));
+  delayed.mutable_ticket()->set_number(cluster->get_state().recent_requests.back().ticket_number());
   delayed.mutable_ticket()->set_last_volume_id(to_integer(volume));
   old_primary->start();
   ASSERT_TRUE(
