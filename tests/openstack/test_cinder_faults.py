@@ -110,15 +110,36 @@ def test_stale_record_of_a_host_does_not_prevent_a_fence(openstack, openstack_cl
     openstack.delete("volume", volume)
 
 
-def test_volume_is_writable_after_its_read_only_flag_is_cleared(openstack):
+def test_concurrent_detaches_of_one_host_fence_it(openstack):
+    volume, instance = openstack.create("volume", size=1, volume_type="nbd"), str(uuid.uuid4())
+    attachments = [openstack.attach_volume(volume, instance, GATEWAY_NAME, is_migration=True)
+                   for _ in range(2)]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(openstack.detach_volume, attachments))
+    with pytest.raises(nbd.Error):
+        write_sector(attachments[0])
+    openstack.delete("volume", volume)
+
+
+@pytest.mark.parametrize("mode", ["ro", "rw"])
+def test_requested_mode_applies_after_the_read_only_flag_is_cleared(openstack, mode):
     volume = openstack.create("volume", size=1, volume_type="nbd")
-    for is_read_only in (True, False):
-        openstack.call("POST", f"/volumes/{volume}/action",
-                       {"os-update_readonly_flag": {"readonly": is_read_only}})
-        attachment = attach_volume(openstack, volume)
+
+    def check_mode(is_read_only):
+        attachment = openstack.attach_volume(volume, str(uuid.uuid4()), GATEWAY_NAME, mode=mode)
         with connect_uri(attachment["connection_info"]["secret"]) as handle:
             assert handle.is_read_only() == is_read_only
         openstack.detach_volume(attachment)
+
+    action = f"/volumes/{volume}/action"
+    openstack.call("POST", action, {"os-update_readonly_flag": {"readonly": True}})
+    check_mode(is_read_only=True)
+    openstack.call("POST", action, {"os-update_readonly_flag": {"readonly": False}})
+    with pytest.raises(urllib.error.HTTPError):
+        check_mode(is_read_only=mode == "ro")
+    for attachment in openstack.call("GET", f"/attachments?volume_id={volume}")["attachments"]:
+        openstack.detach_volume(attachment)
+    check_mode(is_read_only=mode == "ro")
     openstack.delete("volume", volume)
 
 

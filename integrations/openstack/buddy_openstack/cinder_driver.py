@@ -2,11 +2,12 @@
 
 import contextlib
 import logging
+import uuid
 from collections.abc import Iterator
 from typing import Any, Optional
 
 from cinder import context as cinder_context  # type: ignore[import]
-from cinder import coordination, exception, objects, utils
+from cinder import coordination, db, exception, objects, utils
 from cinder.image import image_utils  # type: ignore[import]
 from cinder.volume import configuration, driver, volume_types, volume_utils  # type: ignore[import]
 from oslo_config import cfg  # type: ignore[import]
@@ -20,6 +21,8 @@ COPY_COUNT = 2
 MAX_SNAPSHOT_COUNT = 64
 # Cinder stores the connector after initialize_connection, and passes it to terminate_connection.
 ATTACHMENT_ID_KEY = "buddy_attachment_id"
+CONNECTION_ID_KEY = "buddy_connection_id"  # Tells the attachments of one host apart.
+IS_TERMINATED_KEY = "buddy_is_terminated"
 LIMIT_NAMES = {"total_iops_sec": "max_operations_per_second",
                "total_bytes_sec": "max_bytes_per_second"}
 OPTIONS = [
@@ -53,11 +56,34 @@ def make_specification(volume: Any) -> VolumeSpecification:
                                get_limits(volume.volume_type_id))
 
 
-def list_connectors(volume: Any) -> list[Json]:
-    """Reads the database, because `volume` may be older. An unconnected attachment gives {}."""
-    attachments = objects.VolumeAttachmentList.get_all_by_volume_id(
-        cinder_context.get_admin_context(), volume.id)
-    return [attachment.connector or {} for attachment in attachments]
+def record_termination(volume: Any, connector: Json) -> bool:
+    """Returns whether another of Cinder's attachments at that host still uses Buddy's.
+
+    Cinder deletes its record only after the driver has returned, so this marks the record.
+    """
+    attachment_id, connection_id = map(connector.get, (ATTACHMENT_ID_KEY, CONNECTION_ID_KEY))
+    # Without an id, the connector's own record cannot be told from the others.
+    other_count = -1 if connection_id is None else 0
+    for record in objects.VolumeAttachmentList.get_all_by_volume_id(
+            cinder_context.get_admin_context(), volume.id):
+        stored = record.connector or {}
+        if connection_id is not None and stored.get(CONNECTION_ID_KEY) == connection_id:
+            record.connector = {**stored, IS_TERMINATED_KEY: True}
+            record.save()
+        elif stored.get("host") == connector["host"] and not stored.get(IS_TERMINATED_KEY):
+            other_count += (attachment_id is None or
+                            stored.get(ATTACHMENT_ID_KEY) in (None, attachment_id))
+    return other_count > 0
+
+
+def is_attachment_read_only(volume: Any, connector: Json) -> bool:
+    flag = volume.admin_metadata.get("readonly")
+    # Cinder takes the flag "False" for true, and then sets the mode "ro" whatever was requested.
+    if flag == "False" and connector.get("mode") == "ro":
+        db.volume_admin_metadata_delete(cinder_context.get_admin_context(), volume.id, "readonly")
+        raise exception.InvalidVolume(reason="its cleared read-only flag hid the requested mode, "
+                                      "and has now been deleted: attach the volume again")
+    return bool(flag == "True" or connector.get("mode") == "ro")
 
 
 @contextlib.contextmanager
@@ -190,14 +216,13 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def initialize_connection(self, volume: Any, connector: Json) -> Json:
         host = connector["host"]
-        # For a flag that is "False", Cinder also sets the mode "ro", but tells Nova "rw".
-        flag = volume.admin_metadata.get("readonly")
-        is_read_only = connector.get("mode") == "ro" if flag is None else flag == "True"
+        is_read_only = is_attachment_read_only(volume, connector)
         with self._get_lock(volume, host):
             attachment = self._backend.attach_volume(
                 volume.name, host, self.configuration.buddy_gateway_name.format(host=host),
                 self.configuration.buddy_transport, is_read_only)
-        connector[ATTACHMENT_ID_KEY] = attachment["id"]
+        connector.update({ATTACHMENT_ID_KEY: attachment["id"], CONNECTION_ID_KEY: str(uuid.uuid4()),
+                          IS_TERMINATED_KEY: False})
         # Cinder and Nova keep the value of the key "secret" out of their logs.
         address = attachment.get("uri") or attachment["socket"]
         return {"driver_volume_type": "buddy",
@@ -214,15 +239,10 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
             self._backend.detach_volume(volume.name, None, attachment_id)
 
     def _detach_host(self, volume: Any, connector: Json) -> None:
-        host, attachment_id = connector["host"], connector.get(ATTACHMENT_ID_KEY)
+        host = connector["host"]
         with self._get_lock(volume, host):
-            # Cinder's attachments at one host share one of Buddy's, which ends with the last.
-            user_count = sum(
-                entry.get("host") == host and
-                (attachment_id is None or entry.get(ATTACHMENT_ID_KEY) in (None, attachment_id))
-                for entry in list_connectors(volume))
-            if user_count <= 1:
-                self._backend.detach_volume(volume.name, host, attachment_id)
+            if not record_termination(volume, connector):
+                self._backend.detach_volume(volume.name, host, connector.get(ATTACHMENT_ID_KEY))
 
     @staticmethod
     def _get_lock(volume: Any, host: str) -> Any:

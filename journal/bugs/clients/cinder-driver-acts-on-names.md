@@ -15,6 +15,8 @@ and an attachment's name depends only on its host.
   before that cleanup, so the driver only notes the volume, and deletes it once Cinder's record is gone. Letting each attempt delete and recreate the
   volume was rejected, because a repeated creation would then delete a volume in use.
 - Cinder's attachments at one host share one of Buddy's. A lock per volume and host keeps a new one from adopting an attachment whose deletion is under way.
+- The model that tested this fix deleted a host's two attachments concurrently, and each call counted the other's record, so nobody was fenced. Each
+  connector now has its own random id, and a termination marks its record (`test_concurrent_detaches_of_one_host_fence_it`).
 - Each call walks the URLs by itself, and moves the common start only away from the URL that failed. A connect gets 10 s instead of 45 s.
 
 **Cost.** A repeated detach waits for the delayed one. A volume that no attempt adopts stays if `cinder-volume` restarts before Cinder deletes its record.
