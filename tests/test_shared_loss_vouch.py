@@ -41,5 +41,5 @@ def test_forced_vouch_keeps_the_longer_log_of_a_running_buddy(create_cluster):
         return cluster.get_volume("disk")["state"] in ("healthy", "degraded")
 
     wait_until(vouch_and_check, "the volume serves")
-    data = export.read_data(0, BLOCK_BYTES)
-    assert data == NEW_BLOCK
+    assert export.read_data(0, BLOCK_BYTES) == "ENOTCONN", "the writer of LAST_BLOCK is fenced"
+    assert cluster.read_volume("disk+ro", BLOCK_BYTES) == NEW_BLOCK

@@ -8,7 +8,7 @@ import struct
 import nbd
 import pytest
 
-from harness import MIB, wait_until
+from harness import GATEWAY_NAME, MIB, wait_until
 from namespaces import in_private_namespaces, run_tool
 from read_errors import UnreliableFile
 from test_damage import BLOCK_BYTES, corrupt_block, get_store
@@ -16,6 +16,7 @@ from test_damage import BLOCK_BYTES, corrupt_block, get_store
 # In the superblock: after the envelope and nine 64-bit fields. See docs/storage-format.md.
 MANIFEST_POINTER_OFFSET = 24 + 9 * 8
 SEAL_OFFSET = 12 * BLOCK_BYTES
+INTENT_RECORD_OFFSETS = [location * BLOCK_BYTES for location in (5, 13, 7, 15)]
 READ_WAIT_MILLISECONDS = 5000
 OLD_BLOCK, NEW_BLOCK = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
 
@@ -115,6 +116,46 @@ def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster, damage_st
     assert buffer.to_bytearray() == NEW_BLOCK
 
 
+def erase_batch_and_intent_record(path, block):
+    content = path.read_bytes()
+    header_offset = content.index(block) - BLOCK_BYTES
+    header = content[header_offset:header_offset + BLOCK_BYTES]
+    for offset in (header_offset, *INTENT_RECORD_OFFSETS):
+        if content.startswith(header, offset):
+            write_zeros(path, offset, BLOCK_BYTES)
+    zero_log_from_block(path, block)
+
+
+@pytest.mark.parametrize("is_reconnected", [False, True])
+def test_writer_of_a_lost_write_is_fenced_and_reported(create_cluster, is_reconnected):
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.create_volume("disk")
+    servers, controllers = (list(cluster.get_processes(role)) for role in ("server", "controller"))
+    export_name = cluster.attach_volume("disk")
+    handle = cluster.open_export(export_name)
+    handle.pwrite(OLD_BLOCK, 0)
+    # A heartbeat with the last write's position would get the stores quarantined.
+    cluster.kill(*controllers)
+    handle.pwrite(NEW_BLOCK, 0)
+    cluster.kill(*servers)
+    if is_reconnected:
+        del handle
+    for server in servers:
+        erase_batch_and_intent_record(get_store(cluster, server), NEW_BLOCK)
+    cluster.start(*controllers, *servers)
+
+    with pytest.raises(nbd.Error):
+        (cluster.open_export(export_name) if is_reconnected else handle).pread(BLOCK_BYTES, 0)
+    wait_until(lambda: has_finding(cluster, "writes_possibly_lost"), "status reports the loss")
+    cluster.kill(GATEWAY_NAME)
+    cluster.start(GATEWAY_NAME)
+    with pytest.raises(nbd.Error):
+        cluster.open_export(export_name)
+    assert cluster.open_export(cluster.attach_volume("disk")).pread(BLOCK_BYTES, 0) == OLD_BLOCK
+    cluster.run("vouch", "--clear-report")
+    assert not has_finding(cluster, "writes_possibly_lost")
+
+
 def zero_log_from_block(path, block):
     """Also erases the confirming batch and the seal, if the store had time to write them."""
     write_zeros(path, SEAL_OFFSET, BLOCK_BYTES)
@@ -134,9 +175,12 @@ def is_sealed(path, block):
     return batch_number < sealed_end
 
 
+def has_finding(cluster, code):
+    return any(finding["code"] == code for finding in cluster.get_status()["findings"])
+
+
 def is_truncation_reported(cluster):
-    findings = cluster.get_status()["findings"]
-    return any(finding["code"] == "truncated_copies_wait" for finding in findings)
+    return has_finding(cluster, "truncated_copies_wait")
 
 
 @pytest.mark.parametrize("damage_store", [zero_log_from_block, zero_log_from_batch])
@@ -145,29 +189,31 @@ def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster, d
     volume = cluster.create_volume("disk")
     survivor, partner = volume["buddy"], volume["primary"]
     controllers = list(cluster.get_processes("controller"))
-    with cluster.connect("disk") as handle:
-        handle.pwrite(OLD_BLOCK, 0)
-        # A heartbeat with the last write's position would get the store quarantined.
-        cluster.kill(*controllers)
-        handle.pwrite(NEW_BLOCK, 0)
-        store = get_store(cluster, survivor)
-        wait_until(lambda: is_sealed(store, NEW_BLOCK), "the last write is sealed")
-        cluster.kill(survivor, partner)
-        damage_store(store, NEW_BLOCK)
-        cluster.start(*controllers, survivor)
+    handle = cluster.open_export("disk")
+    handle.pwrite(OLD_BLOCK, 0)
+    # A heartbeat with the last write's position would get the store quarantined.
+    cluster.kill(*controllers)
+    handle.pwrite(NEW_BLOCK, 0)
+    store = get_store(cluster, survivor)
+    wait_until(lambda: is_sealed(store, NEW_BLOCK), "the last write is sealed")
+    cluster.kill(survivor, partner)
+    damage_store(store, NEW_BLOCK)
+    cluster.start(*controllers, survivor)
 
-        wait_until(lambda: is_truncation_reported(cluster), "status reports the truncated copy")
-        assert "--force" in cluster.run_failing("vouch")
-        cluster.run_failing("server-admin", "remove", partner)
-        cluster.run("server-admin", "remove", partner, "--force")
-        buffer = nbd.Buffer(BLOCK_BYTES)
-        cookie = handle.aio_pread(buffer, 0)
-        handle.poll(READ_WAIT_MILLISECONDS)
-        assert not handle.aio_command_completed(cookie)
+    wait_until(lambda: is_truncation_reported(cluster), "status reports the truncated copy")
+    assert "--force" in cluster.run_failing("vouch")
+    cluster.run_failing("server-admin", "remove", partner)
+    cluster.run("server-admin", "remove", partner, "--force")
+    buffer = nbd.Buffer(BLOCK_BYTES)
+    cookie = handle.aio_pread(buffer, 0)
+    handle.poll(READ_WAIT_MILLISECONDS)
+    assert not handle.aio_command_completed(cookie)
 
-        released = cluster.run_json("vouch", "--force")
-        assert [disk["truncated_volume_count"] for disk in released["disks"]] == [1]
-        assert handle.pread(BLOCK_BYTES, 0) == OLD_BLOCK
+    released = cluster.run_json("vouch", "--force")
+    assert [disk["truncated_volume_count"] for disk in released["disks"]] == [1]
+    with pytest.raises(nbd.Error):
+        handle.pread(BLOCK_BYTES, 0)
+    assert cluster.read_volume("disk+ro", BLOCK_BYTES) == OLD_BLOCK
 
 
 @contextlib.contextmanager
@@ -225,7 +271,9 @@ def test_forced_vouch_releases_a_pair_with_an_unreadable_last_write(create_clust
             cluster.run("vouch", "--force")
             return poll_command(handle, cookie)
 
-        wait_until(vouch_and_poll, "the volume serves")
+        with pytest.raises(nbd.Error):
+            wait_until(vouch_and_poll, "the writer of the lost write is fenced")
+        assert cluster.read_volume("disk+ro", BLOCK_BYTES) == OLD_BLOCK
 
 
 @in_private_namespaces

@@ -54,6 +54,8 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
       throttle_(context.options.shared_rate_limits.get(), volume_),
       retry_timer_(context.runtime.create_timer([this] { send_unsent_parts(); })),
       throttle_timer_(context.runtime.create_timer([this] { start_ready_parts(); })) {
+  if (auto earlier = context_.acknowledgements.extract({cluster_id_, volume_}))
+    acknowledgement_ = earlier.mapped();
   apply_route(route);
 }
 
@@ -76,7 +78,11 @@ void VolumeSession::remove_user(SessionUser& user) {
     // If this is lost, the primary only reports an unreachable client for a resize.
     send_announcement(user);
   }
-  if (--user_count_ == 0) return close(error);
+  if (--user_count_ == 0) {
+    if (!is_closed() && acknowledgement_.generation != 0)
+      context_.acknowledgements[{cluster_id_, volume_}] = acknowledgement_;
+    return close(error);
+  }
   // The user may have blocked other requests. Its owner may be about to destroy their views too.
   if (!queue_.is_empty()) throttle_timer_->start(Duration::zero());
 }
@@ -192,9 +198,9 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   // The retries of an unavailable block could otherwise fill a window that never grows.
   if (reply.status == ReplyStatus::kOk || is_data_unavailable(reply.status))
     flow_control_.handle_reply(*part, reply, now);
+  record_acknowledgement(*part, reply);
   if (reply.status == ReplyStatus::kOk) {
     chain_detector_.record_reply(now, now - part->send_time);
-    acknowledged_sequence_ = std::max(acknowledged_sequence_, reply.committed_sequence);
     handle_success(part, std::move(payload));
   } else if (reply.status == ReplyStatus::kPartlyApplied) {
     send_remainder(part, payload);
@@ -413,10 +419,12 @@ void VolumeSession::send_part(RequestPart& part) {
                        .read_count = read_count_,
                        .offset_bytes = part.offset_bytes,
                        .length_bytes = part.length_bytes + request.argument,
-                       .acknowledged_sequence = acknowledged_sequence_,
+                       .acknowledged_sequence = acknowledgement_.sequence,
                        .snapshots = request.snapshots,
                        .operation = part.operation,
-                       .flags = request.flags};
+                       .flags = request.flags,
+                       .acknowledged_epoch = acknowledgement_.epoch,
+                       .acknowledged_generation = acknowledgement_.generation};
   if (request.user != nullptr) header.delivered_number = request.user->delivered_number;
   if (request.change) header.length_bytes += (part.send_time - request.submit_time) / 1ms;
   if (part.operation == Operation::kReserve) header.length_bytes = table_version_;
@@ -503,6 +511,16 @@ void VolumeSession::send_announcement(const SessionUser& user) {
   primary->cancel_request(request.request_id);
 }
 
+// After a loss of entries, a later epoch has lower sequences.
+void VolumeSession::record_acknowledgement(const RequestPart& part, const ClientReply& reply) {
+  const SessionUser* user = part.request->user;
+  if (reply.committed_sequence == 0 || user == nullptr) return;
+  auto& [epoch, sequence, generation] = acknowledgement_;
+  std::tie(epoch, sequence) = std::max<std::pair<Epoch, Sequence>>(
+      {epoch, sequence}, {reply.epoch, reply.committed_sequence});
+  generation = std::max(generation, user->access.value_or(VolumeAccess()).generation);
+}
+
 void VolumeSession::reset_backoff(RequestPart& served_part) {
   if (is_refused_write(served_part) && last_refusal_ == ReplyStatus::kUnavailable)
     last_refusal_ = ReplyStatus::kOk;
@@ -528,6 +546,8 @@ void VolumeSession::handle_success(PartIterator part, Buffer payload) {
 
   if (request->operation == Operation::kAnnounceReader) is_announcement_due_ = false;
   if (request->change) record_table_version(request->data);
+  if (request->change && request->change->has_release() && view_count_ <= 1)
+    acknowledgement_.generation = 0;
   finish_request(request);
 }
 
@@ -617,7 +637,8 @@ void VolumeSession::resume_deferred_parts() {
 void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status,
                                        const Buffer& payload) {
   Error error = make_reply_error(name_, part, status);
-  if (part.operation == Operation::kReserve && !payload.empty()) {
+  if ((part.operation == Operation::kReserve || status == ReplyStatus::kFenced) &&
+      !payload.empty()) {
     const std::string_view text(reinterpret_cast<const char*>(payload.data()), payload.size());
     error.message = fmt::format("volume '{}' {}", name_, text);
   }

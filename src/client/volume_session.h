@@ -113,6 +113,7 @@ class VolumeSession final : public ServerLink::User,
   // Awaits no reply, and so may be lost.
   void send_announcement(const SessionUser& user);
 
+  void record_acknowledgement(const RequestPart& part, const ClientReply& reply);
   void reset_backoff(RequestPart& served_part);
   void handle_success(PartIterator part, Buffer payload);
   void send_remainder(PartIterator part, const Buffer& payload);
@@ -162,10 +163,10 @@ class VolumeSession final : public ServerLink::User,
   std::function<void()> on_reconnect_;
 
   uint64_t connection_number_;
-  Sequence acknowledged_sequence_ = 0;  // See ClientRequest.
-  uint64_t read_count_ = 0;             // The highest of this epoch's replies.
-  uint64_t table_version_ = 0;          // The latest known one, which the next change expects.
-  ClientWait client_wait_;              // Of the oldest control request.
+  Acknowledgement acknowledgement_;
+  uint64_t read_count_ = 0;     // The highest of this epoch's replies.
+  uint64_t table_version_ = 0;  // The latest known one, which the next change expects.
+  ClientWait client_wait_;      // Of the oldest control request.
   MonotonicTime next_contest_report_time_{};
 
   RequestQueue queue_;

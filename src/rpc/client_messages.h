@@ -126,13 +126,13 @@ struct ClientRequest {
   uint64_t read_count = 0;
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
-  // The highest ClientReply::committed_sequence that this client has received for the volume.
+  // The latest ClientReply::committed_sequence that this client has received for the volume.
   Sequence acknowledged_sequence = 0;
   SnapshotSelection snapshots;
   Operation operation{};
   uint32_t flags = 0;
   WriteIdentity identity;  // For kWrite and kZero.
-  // Of the reply with acknowledged_sequence, and of its request.
+  // The epoch of that sequence, and the highest generation whose request has got one.
   Epoch acknowledged_epoch{};
   uint64_t acknowledged_generation = 0;
   // The generation's guest has the replies to its writes with a lower WriteIdentity::number.
@@ -171,7 +171,8 @@ enum class ReplyStatus : uint64_t {
 
   // The client may only read. For kReserve, the payload describes the attachments.
   kAttachedElsewhere = 16,
-  // The request's attachment has been removed or opened again, or the volume rolled back.
+  // The request's attachment has been removed or opened again, or the volume rolled back. A payload
+  // is the text of another reason.
   kFenced = 17,
   kInvalidRequest = 18,
   kNoSpace = 19,
@@ -195,7 +196,8 @@ struct ClientReply {
   ReplyStatus status{};
   Epoch epoch{};
   uint64_t read_count = 0;  // See ReadBarrier.
-  // For a successful kWrite or kZero: at least its sequence. Otherwise 0.
+  // For a successful request with a generation: at least the sequence of what it has written or
+  // read. Otherwise 0.
   Sequence committed_sequence = 0;
   // The rest affects only the client's FlowControl.
   Duration server_time{};  // From the request's arrival until its result.

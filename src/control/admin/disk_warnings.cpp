@@ -119,9 +119,11 @@ void describe_restarts(const ClusterState& state, const std::set<std::string>& a
   report_volumes(state.diverged_volumes, proto::VERDICT_CRITICAL, "volumes_diverged",
                  "volumes continued from an old disk and lost writes: {}; check each one's data; "
                  "`buddy volume confirm` names the copy that has those writes");
-  report_volumes(state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
-                 "volumes continued without their last writes, which were acknowledged only if a "
-                 "vouched disk was old: {}; check that, then run `buddy vouch --clear-report`");
+  report_volumes(
+      state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
+      "volumes continued without their last writes, which were acknowledged if a vouched disk was "
+      "old, or if the volume's writer has been fenced for their loss: {}; check each one's data, "
+      "attach a fenced writer again, and run `buddy vouch --clear-report`");
 }
 
 void describe_blocked_volumes(proto::ClusterStatus& status) {

@@ -18,6 +18,7 @@ class DamageRecorder {
 
  private:
   void record_report(const Disk& sender, const proto::DamageReport& report);
+  void record_lost_writes(const Disk& sender, VolumeId id);
   void send_kept_logs(const Disk& damaged_disk, const Volume& volume);
 
   LeaderContext& context_;

@@ -15,6 +15,7 @@ AttachmentState make_state(uint64_t generation, uint64_t client,
   attachment.set_kind(proto::Attachment::TOKEN);
   attachment.set_token(std::string(kTokenBytes, 't'));
   attachment.set_role(role);
+  attachment.set_gateway("host-a");
   attachment.set_generation(generation);
   attachment.set_client(client);
   return {.table = encode_table(table)};
@@ -28,8 +29,10 @@ class WriterEvidenceTest : public testing::Test {
                   .tail = {{10, EntryKind::kZero}},
                   .is_truncated = true,
                   .lacks_only_writes = true};
-  PendingRequest request_{.header = {.generation = 3, .acknowledged_sequence = 10},
-                          .client = ClientId{5}};
+  PendingRequest request_{
+      .header = {.generation = 3, .acknowledged_sequence = 10},
+      .client = ClientId{5},
+      .peer = std::make_shared<Principal>(Principal{"host-a", KeyRole::kGateway})};
 };
 
 TEST_F(WriterEvidenceTest, LogMustReachTheAcknowledgedSequence) {
@@ -52,6 +55,15 @@ TEST_F(WriterEvidenceTest, WriterThatTheTailReplacesKnowsNothing) {
   copy_.tail.push_back(
       {.sequence = 11, .kind = EntryKind::kAttach, .attachment = make_state(4, 7)});
   EXPECT_FALSE(is_truncation_harmless(copy_, request_));
+}
+
+TEST_F(WriterEvidenceTest, AnotherKeyCannotPoseAsTheWriter) {
+  for (const Principal& peer :
+       {Principal{"host-b", KeyRole::kGateway}, Principal{"host-a", KeyRole::kReadOnly},
+        Principal{"host-a", KeyRole::kOrchestrator}}) {
+    request_.peer = std::make_shared<Principal>(peer);
+    EXPECT_FALSE(is_truncation_harmless(copy_, request_));
+  }
 }
 
 TEST_F(WriterEvidenceTest, SharedWriterKnowsNothing) {

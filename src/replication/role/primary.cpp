@@ -74,6 +74,7 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
       attachments_(log_, view.get_lineage().inherited_table()),
       reservation_(host.get_runtime(), attachments_),
       gate_(host.get_runtime(), host.get_clients(), attachments_, reservation_),
+      loss_detector_(host, log_, attachments_),
       barrier_(host.get_runtime()),
       notifier_(host.get_runtime(), host.get_clients(),
                 /*was_opened=*/log_.get_copy().get_last_sequence() != 0),
@@ -92,6 +93,7 @@ void Primary::handle_request(PendingRequest request) {
   }
   if (is_control_operation(request.header.operation))
     return handle_control_request(std::move(request));
+  unconfirmed_writes_.record_request(request.header);
   if ((request.header.flags & kPollingFlag) != 0) log_.start_polling();
   // A snapshot never changes, so even a deposed primary has its content right.
   if (request.header.snapshots.selected != 0) return start_query({std::move(request)});
@@ -133,6 +135,7 @@ size_t Primary::count_requests() const {
 void Primary::poll() {
   log_.poll();
   lineage_.poll();
+  loss_detector_.poll();
   if (view_.is_primary_complete) gate_.expire_permit();
   if (!has_requests()) return;
   advance_queues();
@@ -175,7 +178,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   }
 
   if ((!view_.is_primary_complete && !is_bug_seeded("incomplete_primary_serves")) ||
-      count_requests() >= kMaxQueuedRequests) {
+      count_requests() >= kMaxQueuedRequests || !loss_detector_.check_request(request)) {
     return ReplyStatus::kUnavailable;
   }
   if (const ReplyStatus status = gate_.check_key(request); status != ReplyStatus::kOk)
@@ -280,7 +283,7 @@ void Primary::admit_query(PendingRequest request) {
   Waiter waiter{std::move(request), log_.request_confirmation()};
   if (entry == nullptr || is_bug_seeded("read_ignores_uncommitted_entries"))
     return start_query(std::move(waiter));
-  wait_for_commit({std::move(waiter), entry->sequence});
+  wait_for_commit({std::move(waiter), entry->sequence, std::nullopt});
 }
 
 void Primary::admit_held_requests() {
@@ -355,14 +358,17 @@ bool Primary::try_append(PendingRequest& request) {
                  .data = merge_cache_.merge(header, std::move(request.data))};
   merge_cache_.release(header);
   merge_cache_.apply_entry(entry);
-  if (const auto record = make_write_record(get_writer(header), header);
+  const proto::Attachment& writer = get_writer(header);
+  if (const auto record = make_write_record(writer, header);
       record && can_store_write_records(host_.get_store())) {
     entry.attachment.write_records.push_back(*record);
   }
   barrier_.end_hold(header);
   if (!is_bug_seeded("write_ignores_later_write"))
     barrier_.record_request(header, attachments_.get_writable_generations());
-  commit_queue_.push_back({{std::move(request)}, log_.append(std::move(entry))});
+  const Sequence sequence = log_.append(std::move(entry));
+  if (writer.role() == proto::Attachment::WRITER) unconfirmed_writes_.add_write(header, sequence);
+  commit_queue_.push_back({{std::move(request)}, sequence});
   return true;
 }
 
@@ -412,8 +418,8 @@ void Primary::wait_for_commit(CommitWaiter waiter) {
 void Primary::finish_request(CommitWaiter waiter) {
   log_.check_acknowledgement(waiter.sequence);
   CHECK_EQ(view_.epoch, get_epoch());
-  if (is_query(waiter.request.header.operation)) return start_query(std::move(waiter));
-  Answer answer = std::move(waiter.answer);
+  if (!waiter.answer) return start_query(std::move(waiter));
+  Answer answer = std::move(*waiter.answer);
   if (waiter.confirmation_number != 0)
     return send_when_confirmed(std::move(waiter), answer.status, std::move(answer.payload));
   host_.send_reply(waiter.request, make_reply(waiter.request, answer.status),
@@ -457,7 +463,26 @@ void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer pay
   if (const ReplyStatus access = gate_.check_access(request);
       access != ReplyStatus::kOk && !is_bug_seeded("read_is_checked_only_on_arrival"))
     return send_refusal(request, access);
+  const std::optional<Sequence> sequence = log_foreign_read(request.header);
+  if (!sequence) return send_refusal(request, ReplyStatus::kUnavailable);
+  if (*sequence > log_.get_copy().watermark)
+    return wait_for_commit(
+        {std::move(query.mapped()), *sequence, Answer{status, std::move(payload)}});
   send_when_confirmed(std::move(query.mapped()), status, std::move(payload));
+}
+
+// A writer may declare the loss of its unconfirmed writes harmless (see writer_evidence.h), which
+// is wrong once another client has read one. That loss then includes this attach entry.
+std::optional<Sequence> Primary::log_foreign_read(const ClientRequest& query) {
+  const Sequence write = unconfirmed_writes_.find_last_overlap(query, log_.get_copy().watermark);
+  if (write == 0 || is_bug_seeded("foreign_read_is_not_logged")) return 0;
+  if (write > attachments_.get_sequence()) {
+    if (!attachments_.can_append()) return std::nullopt;
+    const bool is_reported = reported_sequence_ == attachments_.get_sequence();
+    attachments_.append_table(attachments_.get_table());
+    if (is_reported) reported_sequence_ = attachments_.get_sequence();
+  }
+  return attachments_.get_sequence();
 }
 
 void Primary::send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload) {
@@ -481,7 +506,9 @@ void Primary::send_confirmed_replies() {
 }
 
 void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
-  host_.send_reply(request, make_reply(request, status), {});
+  const bool is_fenced = status == ReplyStatus::kFenced;
+  host_.send_reply(request, make_reply(request, status),
+                   is_fenced ? loss_detector_.describe_fence(request.header.generation) : Buffer());
 }
 
 ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus status) const {
@@ -489,7 +516,7 @@ ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus statu
       .status = status, .epoch = get_epoch(), .read_count = barrier_.get_read_count()};
   const MonotonicTime now = host_.get_runtime().get_time();
   if ((status == ReplyStatus::kOk || status == ReplyStatus::kPartlyApplied) &&
-      is_modification(request.header.operation)) {
+      request.header.generation != 0 && !is_control_operation(request.header.operation)) {
     reply.committed_sequence = log_.get_copy().watermark;
   }
   reply.server_time = now - request.arrival_time;

@@ -5,11 +5,13 @@
 
 #include "replication/lineage/lineage_executor.h"
 #include "replication/role/access_gate.h"
+#include "replication/role/loss_detector.h"
 #include "replication/role/merge_cache.h"
 #include "replication/role/primary_log.h"
 #include "replication/role/read_barrier.h"
 #include "replication/role/reconnect_notifier.h"
 #include "replication/role/repeated_writes.h"
+#include "replication/role/unconfirmed_writes.h"
 
 namespace buddy {
 
@@ -48,7 +50,7 @@ class Primary {
   // See Replica::is_settled.
   bool is_settled() const {
     return !has_requests() && log_.is_settled() && lineage_.is_settled() &&
-           !gate_.has_expiring_permit();
+           !gate_.has_expiring_permit() && loss_detector_.is_settled();
   }
 
   // Refuses every unanswered request. Call it before destruction, except in a crash.
@@ -63,7 +65,7 @@ class Primary {
 
   struct CommitWaiter : Waiter {
     Sequence sequence = 0;
-    Answer answer;  // Unless the request is a query.
+    std::optional<Answer> answer = Answer();  // Empty for a query that has not started.
   };
 
   struct HeldRequest {
@@ -101,6 +103,9 @@ class Primary {
   bool has_too_many_control_requests(const Principal& peer) const;
   void start_query(Waiter waiter);
   void finish_query(uint64_t query_number, ReplyStatus status, Buffer payload);
+  // Returns the sequence that must be committed before `query` is answered, or nothing if the log
+  // is full.
+  std::optional<Sequence> log_foreign_read(const ClientRequest& query);
   void send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload);
   void send_confirmed_replies();
   void send_refusal(const PendingRequest& request, ReplyStatus status);
@@ -122,6 +127,8 @@ class Primary {
   AttachmentLog attachments_;
   Reservation reservation_;
   AccessGate gate_;
+  LossDetector loss_detector_;
+  UnconfirmedWrites unconfirmed_writes_;
   ReadBarrier barrier_;
   AmbiguityDetector ambiguity_detector_{log_.get_copy()};
   ReconnectNotifier notifier_;

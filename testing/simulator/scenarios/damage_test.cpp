@@ -369,7 +369,8 @@ class TruncatedCopyTest : public DamageTest {
     cluster->run_for(5s);
   }
 
-  void expect_service_after_advised_vouch() {
+  // With `is_writer_fenced`, the client has seen a lost write acknowledged.
+  void expect_service_after_advised_vouch(bool is_writer_fenced = true) {
     const Epoch epoch = get_epoch();
     cluster->run_for(10s);
     EXPECT_EQ(get_epoch(), epoch);
@@ -380,6 +381,16 @@ class TruncatedCopyTest : public DamageTest {
     disks.set_is_forced(true);
     ASSERT_TRUE(vouch_for_disks(disks));
     EXPECT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }, 5s));
+    if (is_writer_fenced) {
+      cluster->get_observations().expected_errors.insert(ErrorCode::kFenced);
+      const Result<> result = cluster->write_blocks(volume, kBlock);
+      ASSERT_FALSE(result);
+      EXPECT_THAT(result.error().message, testing::HasSubstr("attach the volume again"));
+      cluster->run_for(1s);
+      EXPECT_THAT(get_status().findings(), testing::Contains(testing::Property(
+                                               &proto::Finding::code, "writes_possibly_lost")));
+      ASSERT_TRUE(cluster->attach_volume(volume));
+    }
     EXPECT_TRUE(cluster->write_blocks(volume, kBlock));
     expect_convergence();
   }
@@ -496,10 +507,10 @@ class ErasedBatchTest : public TruncatedCopyTest {
     cluster->run_for(10s);
   }
 
-  void expect_wait_until_forced_vouch() {
+  void expect_wait_until_forced_vouch(bool is_writer_fenced = true) {
     EXPECT_EQ(get_epoch(), old_epoch);
     ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
-    expect_service_after_advised_vouch();
+    expect_service_after_advised_vouch(is_writer_fenced);
   }
 
   Epoch old_epoch{};
@@ -537,12 +548,33 @@ TEST_F(ErasedBatchTest, WriterOfAnUnacknowledgedWriteReleasesThePair) {
   expect_convergence();
 }
 
+TEST_F(ErasedBatchTest, WriterOfAWriteThatAnotherClientHasReadReleasesNothing) {
+  const std::unique_ptr<Client> client =
+      create_client(cluster->get_world().add_host("reader"), cluster->get_client_options());
+  const auto open_volume = [&](auto callback) {
+    client->open_volume(cluster->get_volume(volume).name, callback);
+  };
+  auto reader =
+      cluster->wait_for_result<std::shared_ptr<OpenVolume>>(open_volume).value()->create_view({});
+  const auto read = [&](auto callback) {
+    reader->read(kBlock * kBlockBytes, kBlockBytes, callback);
+  };
+  ASSERT_TRUE(cluster->wait_for_result<Buffer>(read));
+  cluster->run_for(1s);
+  erase_unacknowledged_write([&] {
+    ASSERT_TRUE(cluster->wait_for_result<Buffer>(read));
+    reader.reset();
+    expect_loss_of_block();
+  });
+  expect_wait_until_forced_vouch(/*is_writer_fenced=*/false);
+}
+
 TEST_F(ErasedBatchTest, RestartedWriterReleasesNothing) {
   erase_unacknowledged_write([&] { get_client().lose_power(); });
   get_client().start();
   get_client().attach_volume(volume, cluster->get_volume(volume).name, /*is_forced=*/true);
   cluster->run_for(10s);
-  expect_wait_until_forced_vouch();
+  expect_wait_until_forced_vouch(/*is_writer_fenced=*/false);
 }
 
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
