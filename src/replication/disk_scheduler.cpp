@@ -54,9 +54,19 @@ DiskScheduler::DiskScheduler(Runtime& runtime)
       max_running_cost_(kMinUncontendedCost) {}
 
 void DiskScheduler::handle_store_progress() {
-  if (refused_flows_.empty()) return;
-  while (!refused_flows_.empty()) refused_flows_.begin()->second->enter_queue(waiting_flows_);
-  resume_timer_->start(Duration::zero());
+  for (RefusedFlows& refused : refused_flows_) {
+    refused.may_resume = true;
+    if (!refused.flows.empty()) resume_timer_->start(Duration::zero());
+  }
+}
+
+const DiskScheduler::FlowQueue::value_type* DiskScheduler::find_next_flow() const {
+  const FlowQueue::value_type* next = waiting_flows_.empty() ? nullptr : &*waiting_flows_.begin();
+  for (const auto& [flows, may_resume] : refused_flows_) {
+    if (may_resume && !flows.empty() && (next == nullptr || flows.begin()->first <= next->first))
+      next = &*flows.begin();
+  }
+  return next;
 }
 
 ServerAdvice DiskScheduler::get_advice(VolumeId volume, MonotonicTime now) const {
@@ -99,7 +109,7 @@ bool DiskScheduler::has_capacity() const {
 void DiskScheduler::release_cost(uint64_t cost) {
   running_cost_ -= cost;
   if (running_cost_ == 0) add_busy_time(runtime_.get_time());
-  if (!waiting_flows_.empty() && !resume_timer_->is_started()) {
+  if (find_next_flow() != nullptr && !resume_timer_->is_started()) {
     resume_timer_->start(Duration::zero());
   }
 }
@@ -128,7 +138,7 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
   const Duration target =
       unloaded.get_estimate() * 5 / 4 + (is_shared ? kContendedQueueDelay : kUncontendedQueueDelay);
   if (latency <= target) {
-    if (!waiting_flows_.empty() && !is_draining_) {
+    if (find_next_flow() != nullptr && !is_draining_) {
       max_running_cost_ = std::min(max_running_cost_ + operation.cost / 4, kMaxRunningCost);
     }
   } else if (!operation.is_disk_unloaded) {
@@ -141,8 +151,8 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
 }
 
 void DiskScheduler::resume_flows() {
-  while (!waiting_flows_.empty()) {
-    Flow& flow = *waiting_flows_.begin()->second;
+  while (const auto* next = find_next_flow()) {
+    Flow& flow = *next->second;
     if (!has_capacity() && !flow.is_within_share()) return;
     flow.leave_queue();
     flow.on_ready_();
@@ -171,11 +181,18 @@ bool DiskScheduler::Flow::check_turn(uint64_t size_bytes) {
   leave_queue();
   next_cost_ = get_cost(size_bytes);
   virtual_time_ = std::max(virtual_time_, scheduler_.virtual_time_ - kBurstCost);
-  const FlowQueue& waiting = scheduler_.waiting_flows_;
-  const bool is_first = waiting.empty() || virtual_time_ <= waiting.begin()->first;
+  const auto* next = scheduler_.find_next_flow();
+  const bool is_first = next == nullptr || virtual_time_ <= next->first;
   if (is_within_share() || (is_first && scheduler_.has_capacity())) return true;
   enter_queue(scheduler_.waiting_flows_);
   return false;
+}
+
+void DiskScheduler::Flow::wait_for_store(uint64_t data_bytes) {
+  RefusedFlows& refused =
+      scheduler_.refused_flows_[static_cast<size_t>(get_write_class(data_bytes))];
+  refused.may_resume = false;
+  enter_queue(refused.flows);
 }
 
 DiskScheduler::Permit DiskScheduler::Flow::start_operation(uint64_t size_bytes) {

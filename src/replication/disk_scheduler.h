@@ -16,6 +16,7 @@
 #include "common/contention_detector.h"
 #include "rpc/server_advice.h"
 #include "runtime/runtime.h"
+#include "storage/write_class.h"
 
 namespace buddy {
 
@@ -84,6 +85,15 @@ class DiskScheduler {
 
   using FlowQueue = std::multimap<uint64_t, Flow*>;
 
+  // The flows whose writes of one class the store has refused. They resume in turn after its
+  // progress, until it refuses one again, so that a progress costs only what it admits.
+  struct RefusedFlows {
+    FlowQueue flows;
+    bool may_resume = false;
+  };
+
+  // The first in virtual time of the flows that wait only for capacity, or null.
+  const FlowQueue::value_type* find_next_flow() const;
   bool has_capacity() const;
   void add_busy_time(MonotonicTime now);
   void release_cost(uint64_t cost);
@@ -98,10 +108,9 @@ class DiskScheduler {
   uint64_t virtual_time_;
   uint64_t running_cost_ = 0;
   uint64_t max_running_cost_;
-  // Both by the flow's virtual time: those that wait for capacity, and those that the store
-  // refused.
+  // A flow is in at most one of these queues, by its virtual time.
   FlowQueue waiting_flows_;
-  FlowQueue refused_flows_;
+  std::array<RefusedFlows, kWriteClassCount> refused_flows_;
 
   std::array<UnloadedLatency, 2> unloaded_latencies_;  // By direction.
   // From then on the disk is drained, until an operation has found it unloaded.
@@ -155,8 +164,9 @@ class DiskScheduler::Flow {
   void set_class(Class work_class) { class_ = work_class; }
   // Whether an operation that transfers `size_bytes` may start now. If not, on_ready will run.
   bool check_turn(uint64_t size_bytes);
-  // The store has refused the operation. on_ready runs, in this flow's turn, after its progress.
-  void wait_for_store() { enter_queue(scheduler_.refused_flows_); }
+  // Store::can_write has refused `data_bytes`. on_ready runs, in this flow's turn, after the
+  // store's progress.
+  void wait_for_store(uint64_t data_bytes);
   // Charges the flow. Also for an operation that could not wait for its turn.
   [[nodiscard]] Permit start_operation(uint64_t size_bytes);
 

@@ -139,13 +139,63 @@ TEST_F(DiskSchedulerTest, RefusedWritersResumeInOrderOfUse) {
   static_cast<void>(heavy.start_operation(256 * kKiB));
   for (DiskScheduler::Flow* flow : {&heavy, &light}) {
     ASSERT_TRUE(flow->check_turn(kBlockBytes));
-    flow->wait_for_store();
+    flow->wait_for_store(kBlockBytes);
   }
   world.run_for(1ms);
   EXPECT_TRUE(order.empty());
   scheduler.handle_store_progress();
   world.run_for(1ms);
   EXPECT_EQ(order, (std::vector{2, 1}));
+}
+
+// Flows that each wait for the store with one write.
+class RefusedWriterTest : public DiskSchedulerTest {
+ protected:
+  void add_writer(uint64_t data_bytes) {
+    const size_t index = writers_.size();
+    const auto try_write = [=, this] {
+      DiskScheduler::Flow& flow = writers_[index];
+      if (!flow.check_turn(data_bytes)) return;
+      ++attempt_count;
+      int& allowance = allowances[get_write_class(data_bytes)];
+      if (allowance == 0) return flow.wait_for_store(data_bytes);
+      --allowance;
+      ++write_count;
+      static_cast<void>(flow.start_operation(data_bytes));
+    };
+    writers_.emplace_back(scheduler, VolumeId{index + 1}, DiskScheduler::Direction::kWrite,
+                          try_write);
+    try_write();
+  }
+
+  void admit_writes(WriteClass write_class, int count) {
+    allowances[write_class] = count;
+    scheduler.handle_store_progress();
+    world.run_for(1ms);
+  }
+
+  std::map<WriteClass, int> allowances;
+  int attempt_count = 0;
+  int write_count = 0;
+
+ private:
+  std::deque<DiskScheduler::Flow> writers_;
+};
+
+TEST_F(RefusedWriterTest, ProgressWakesOnlyOneMoreThanItAdmits) {
+  for (int count = 0; count < 1000; ++count) add_writer(kBlockBytes);
+  attempt_count = 0;
+  for (int round = 0; round < 100; ++round) admit_writes(WriteClass::kSmall, 10);
+  EXPECT_EQ(write_count, 1000);
+  EXPECT_LE(attempt_count, 1100);
+}
+
+TEST_F(RefusedWriterTest, RefusalDelaysNoOtherClass) {
+  for (const uint64_t data_bytes : {256 * kKiB, kBlockBytes, uint64_t{0}}) add_writer(data_bytes);
+  admit_writes(WriteClass::kZeroing, 1);
+  EXPECT_EQ(write_count, 1);
+  admit_writes(WriteClass::kSmall, 1);
+  EXPECT_EQ(write_count, 2);
 }
 
 }  // namespace

@@ -170,6 +170,8 @@ void ReplicaTable::handle_store_progress() {
     capacity_waiters_.pop_front();
     capacity_waiter_set_.erase(volume);
     notify_replica(volume);
+    // The store has refused it again, so its next progress continues with the others.
+    if (capacity_waiter_set_.contains(volume)) break;
   }
 }
 

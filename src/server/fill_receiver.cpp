@@ -153,7 +153,7 @@ class FillReceiver::Source final : private Connection::Handler {
     } else if (!flow_.check_turn(data_bytes)) {
       return false;
     } else if (!store_.can_write(data_bytes)) {
-      flow_.wait_for_store();
+      flow_.wait_for_store(data_bytes);
       return false;
     } else if (owner_.host_.try_claim_fill_space(header.volume, data_bytes) &&
                store_fill_chunk(owner_.host_, header, std::move(request.payload),

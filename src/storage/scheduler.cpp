@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "storage/checkpoint.h"
+#include "storage/write_class.h"
 
 namespace buddy::storage {
 namespace {
@@ -24,7 +25,6 @@ constexpr Duration kRefusalLifetime = 500ms;
 
 // The log is written in order, so the data that is admitted ahead of a small write bounds its
 // delay. Bulk writes stop earlier, which leaves room for small ones.
-constexpr uint64_t kMaxSmallWriteBlocks = 64 * kKiB / kBlockBytes;
 constexpr uint64_t kMaxPendingBlocksForBulkWrite = 4 * kMiB / kBlockBytes;
 constexpr uint64_t kMaxPendingBlocks = 6 * kMiB / kBlockBytes;
 
@@ -128,11 +128,13 @@ MergePolicy Scheduler::get_merge_policy() const {
 
 void Scheduler::check_fragmentation() {
   const MergePolicy policy = get_merge_policy();
-  needs_defragmentation_ =
-      engine_.cleaner.get_defragmentation_blocks() > 0 && policy.max_defragmented_blocks > 0 &&
-      std::ranges::any_of(engine_.copies.get_copies(), [&policy](const auto& entry) {
-        return entry.second.state.exists && needs_defragmentation(*entry.second.shards, policy);
-      });
+  needs_defragmentation_ = engine_.cleaner.get_defragmentation_blocks() > 0 &&
+                           policy.max_defragmented_blocks > 0 &&
+                           std::ranges::any_of(fragmented_volumes_, [&](VolumeId volume) {
+                             const Copy* copy = engine_.copies.find_copy(volume);
+                             return copy != nullptr && copy->state.exists &&
+                                    needs_defragmentation(*copy->shards, policy);
+                           });
 }
 
 void Scheduler::update_burst_allowance() {
@@ -157,6 +159,11 @@ void Scheduler::update_after_checkpoint() {
   if ((max_index_blocks_ == 0 && has_min_reserve) || !is_using_reserves()) {
     max_index_blocks_ =
         engine_.geometry.get_index_blocks() + engine_.pool.get_cleaning_reserve_blocks() / 4;
+  }
+  fragmented_volumes_.clear();
+  for (const auto& [volume, copy] : engine_.copies.get_copies()) {
+    if (needs_defragmentation(*copy.shards, {.defragments_all = true}))
+      fragmented_volumes_.push_back(volume);
   }
   check_fragmentation();
 }
@@ -361,7 +368,9 @@ Duration Scheduler::get_write_refusal_age() const {
 
 bool Scheduler::try_admit_blocks(uint64_t block_count) {
   const uint64_t max_pending_blocks =
-      block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
+      get_write_class(block_count * kBlockBytes) == WriteClass::kBulk
+          ? kMaxPendingBlocksForBulkWrite
+          : kMaxPendingBlocks;
   if (engine_.log.get_pending_blocks() >= max_pending_blocks || !engine_.pool.has_intent_blocks() ||
       engine_.device.is_write_waiting_for_space() || !has_log_space(block_count)) {
     return false;

@@ -81,6 +81,8 @@ class Scheduler {
   uint64_t max_index_blocks_ = 0;
   bool has_deferred_merges_ = false;
   bool are_merges_eager_ = false;
+  // Only a checkpoint adds to these, so a tick need not visit the other copies.
+  std::vector<VolumeId> fragmented_volumes_;
   bool needs_defragmentation_ = false;
   MonotonicTime next_defragmentation_time_{};  // Unless the store is idle.
   // The largest write that was refused for lack of space and has not been admitted since.

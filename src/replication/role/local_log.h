@@ -32,8 +32,9 @@ class LocalLog {
   bool check_writable(EntryKind kind, uint64_t block_count) {
     if (!changes_blocks(kind)) return true;
     if (!flow_.check_turn(get_scheduled_bytes(kind, block_count))) return false;
-    if (store_.can_write(kind == EntryKind::kWrite ? block_count * kBlockBytes : 0)) return true;
-    flow_.wait_for_store();
+    const uint64_t data_bytes = kind == EntryKind::kWrite ? block_count * kBlockBytes : 0;
+    if (store_.can_write(data_bytes)) return true;
+    flow_.wait_for_store(data_bytes);
     return false;
   }
 
