@@ -55,6 +55,7 @@ void Engine::confirm_log() {
 
 Task<> Engine::write_superblocks() {
   ++superblock.generation;
+  has_damaged_superblock_ = false;
   const uint32_t version = format_version;
   const std::vector<Buffer> buffers(1, encode_superblock(superblock, version));
   for (const Location location : kSuperblockLocations) {
@@ -73,9 +74,13 @@ Task<> Engine::probe_device() {
     return stored && stored->log_secret == superblock.log_secret &&
            stored->generation >= min_generation;
   };
-  const std::optional<size_t> index =
-      co_await device.read_valid_copy(kSuperblockLocations, block, is_current);
+  const std::array locations = probed_locations_;
+  const std::optional<size_t> index = co_await device.read_valid_copy(locations, block, is_current);
   if (index) {
+    if (*index > 0) {
+      probed_locations_ = {locations[1], locations[0]};
+      has_damaged_superblock_ = true;
+    }
     co_await device.write_if_space(kProbeLocation, ByteSpan());
     co_return;
   }

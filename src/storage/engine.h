@@ -31,6 +31,9 @@ struct Engine {
   // See Store::probe_device. Fails the device unless it has a current superblock, which a file that
   // was overwritten lacks.
   Task<> probe_device();
+  bool are_superblocks_outdated() const {
+    return stored_format_version < format_version || has_damaged_superblock_;
+  }
   void update_space_limits();
 
   Superblock superblock;
@@ -62,6 +65,10 @@ struct Engine {
 
  private:
   void log_watermarks();
+
+  // The copy that was last valid comes first, so that no later probe waits for a bad sector.
+  std::array<Location, kMetadataCopies> probed_locations_ = kSuperblockLocations;
+  bool has_damaged_superblock_ = false;
 };
 
 }  // namespace buddy::storage

@@ -191,16 +191,16 @@ bool Scheduler::needs_checkpoint() const {
 }
 
 void Scheduler::start_checkpoint_if_needed() {
-  if (is_checkpoint_running_ || is_raising_format_) return;
-  if (engine_.stored_format_version < engine_.format_version) return tasks_.adopt(raise_format());
+  if (is_checkpoint_running_ || is_writing_superblocks_) return;
+  if (engine_.are_superblocks_outdated()) return tasks_.adopt(rewrite_superblocks());
   if (needs_checkpoint()) tasks_.adopt(run_checkpoints());
 }
 
 // Unlike a checkpoint, it needs no space.
-Task<> Scheduler::raise_format() {
-  is_raising_format_ = true;
+Task<> Scheduler::rewrite_superblocks() {
+  is_writing_superblocks_ = true;
   co_await engine_.write_superblocks();
-  is_raising_format_ = false;
+  is_writing_superblocks_ = false;
   on_progress_();
 }
 

@@ -15,7 +15,7 @@ class Scheduler {
   // Call it after a watermark change.
   void record_activity();
   void record_read(uint64_t block_count);
-  // Also writes the superblocks after a change of the format, which must not overlap a checkpoint.
+  // Also rewrites outdated or damaged superblocks, which must not overlap a checkpoint.
   void start_checkpoint_if_needed();
   // Schedules checkpoints until no merge is due.
   void request_merges();
@@ -33,7 +33,7 @@ class Scheduler {
  private:
   bool needs_checkpoint() const;
   Task<> run_checkpoints();
-  Task<> raise_format();
+  Task<> rewrite_superblocks();
   void handle_tick();
   uint64_t get_needed_ready_blocks(uint64_t block_count) const;
   bool has_free_blocks(uint64_t block_count) const;
@@ -64,7 +64,7 @@ class Scheduler {
   MonotonicTime confirmation_time_;
 
   std::unique_ptr<Timer> pacing_timer_;
-  bool is_raising_format_ = false;
+  bool is_writing_superblocks_ = false;
   bool is_checkpoint_running_ = false;
   // As of the start of the running checkpoint.
   uint64_t start_log_blocks_ = 0;

@@ -61,7 +61,7 @@ class LogStructuredStore final : public Store {
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
   Duration get_write_refusal_age() const override { return scheduler_->get_write_refusal_age(); }
   void probe_device() override {
-    if (engine_->device.is_idle()) tasks_.adopt(engine_->probe_device());
+    if (engine_->device.is_idle()) tasks_.adopt(run_probe());
   }
   void start_test_operation() override { tasks_.adopt(engine_->device.test_block(kProbeLocation)); }
   const DeviceTimes& get_device_times() const override {
@@ -215,6 +215,11 @@ class LogStructuredStore final : public Store {
       engine_->table.mark_pages_dirty();
       scheduler_->request_merges();
     }
+  }
+
+  Task<> run_probe() {
+    co_await engine_->probe_device();
+    if (engine_->are_superblocks_outdated()) record_progress();
   }
 
   const Copy& get_existing_copy(VolumeId volume) const {

@@ -270,6 +270,28 @@ TEST_F(StoreIoErrorTest, ZeroedSuperblocksAreNotTakenForEmptyFile) {
   EXPECT_EQ(get_disk().get_counters().write_count, write_count);
 }
 
+TEST_F(StoreIoErrorTest, ProbeRewritesABadSuperblockAndDoesNotReadItAgain) {
+  for (const bool is_permanent : {false, true}) {
+    restore_image();
+    ASSERT_TRUE(open_store());
+    world.run_for(10s);
+    get_disk().set_conditions({.read_error_latency = 1s});
+    const uint64_t offset_bytes = kSuperblockLocations[0] * kBlockBytes;
+    get_file().add_bad_sector(offset_bytes, is_permanent);
+    const auto count_errors_after_probes = [this] {
+      for (int count = 0; count < 300; ++count) {
+        store->probe_device();
+        world.run_for(200ms);
+      }
+      return get_disk().get_counters().bad_sector_read_count;
+    };
+    const uint64_t error_count = count_errors_after_probes();
+    EXPECT_EQ(get_file().has_bad_sector(offset_bytes, kBlockBytes), is_permanent);
+    EXPECT_EQ(count_errors_after_probes(), error_count);
+    EXPECT_FALSE(failure);
+  }
+}
+
 TEST_F(StoreIoErrorTest, UnreadableSuperblockBesideDamagedOneIsNoDamage) {
   ASSERT_TRUE(open_store());
   world.run_for(5s);
