@@ -135,6 +135,22 @@ def test_slow_bad_sector_is_repaired_although_its_read_has_failed_over(create_cl
 
 
 @in_private_namespaces
+def test_disk_recovers_from_one_unreadable_superblock(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.kill("server-1")
+    with UnreliableFile(get_store(cluster, "server-1")) as store:
+        cluster.start("server-1")
+        store.error_latency_seconds = 0.5
+        store.unreadable_offset = 0
+        wait_until(lambda: store.error_count > 0, "a probe reads the superblock")
+        time.sleep(3)  # Outlasts the confirmation of the error.
+        error_count = store.error_count
+        time.sleep(7)  # Outlasts the delay of a bad block's first retry.
+        assert store.error_count == error_count
+
+
+@in_private_namespaces
 def test_short_read_before_a_bad_sector_does_not_end_the_log(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
     cluster = create_cluster("--servers", 2, "--capacity", "1G")
