@@ -128,6 +128,29 @@ def test_guest_of_a_deleted_volume_gets_an_error_after_a_restart(
         assert guest.finish(request) is None
 
 
+def test_cached_route_from_before_a_resize_does_not_shrink_the_disk(create_cluster):
+    def read_routes():
+        return {path: path.read_bytes() for path in gateway.state_directory.glob("*.routes")}
+
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "16M")
+    with Gateway(cluster) as gateway, VhostUserDisk(gateway) as guest:
+        assert guest.write(0, b"a" * BLOCK)
+        wait_until(lambda: b"disk" in b"".join(read_routes().values()), "the route is stored")
+        routes = read_routes()
+        cluster.run("volume", "resize", "disk", "--size", "32M")
+        wait_until(lambda: guest.get_size() == 32 * MIB, "the guest learns the size")
+        assert guest.write(20 * MIB, b"b" * BLOCK)
+        gateway.stop()
+        # A gateway that is cut off from the controllers learns of a resize only from the primary.
+        for path, content in routes.items():
+            path.write_bytes(content)
+        cluster.stop(*cluster.get_processes("controller"))
+        gateway.start()
+        assert guest.read(20 * MIB, BLOCK) == b"b" * BLOCK
+        assert guest.get_size() == 32 * MIB
+
+
 def test_sockets_serve_the_volumes_of_several_cells(create_cluster):
     cluster = create_cluster("--cells", 2, "--servers", 6)
     for cell in range(2):

@@ -264,9 +264,14 @@ void VolumeSession::handle_link_change(ServerLink& link) {
 }
 
 void VolumeSession::handle_notice(const ReconnectNotice& notice) {
-  if (notice.size_bytes > size_bytes_) size_epoch_.reset();
-  size_bytes_ = std::max(size_bytes_, notice.size_bytes);
+  raise_size(notice.size_bytes);
   if (on_reconnect_) on_reconnect_();
+}
+
+void VolumeSession::raise_size(uint64_t primary_size_bytes) {
+  if (primary_size_bytes <= size_bytes_) return;
+  size_epoch_.reset();
+  size_bytes_ = primary_size_bytes;
 }
 
 // A later epoch has a smaller size only if a restore has undone a resize that reached no server.
@@ -545,7 +550,7 @@ void VolumeSession::handle_success(PartIterator part, Buffer payload) {
   if (!request->is_finished()) return;
 
   if (request->operation == Operation::kAnnounceReader) is_announcement_due_ = false;
-  if (request->change) record_table_version(request->data);
+  if (request->change) record_change_result(request->data);
   if (request->change && request->change->has_release() && view_count_ <= 1)
     acknowledgement_.generation = 0;
   finish_request(request);
@@ -569,9 +574,11 @@ void VolumeSession::send_remainder(PartIterator part, const Buffer& payload) {
   send_unsent_parts();
 }
 
-bool VolumeSession::record_table_version(const Buffer& payload) {
+bool VolumeSession::record_change_result(const Buffer& payload) {
   const Result<proto::AttachmentResult> result = decode_attachment_result(payload);
-  if (!result || result->table().version() == table_version_) return false;
+  if (!result) return false;
+  raise_size(result->size_bytes());
+  if (result->table().version() == table_version_) return false;
   table_version_ = result->table().version();
   return true;
 }
@@ -580,7 +587,7 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply,
                                    const Buffer& payload) {
   // The primary serves the volume, and expects these at once.
   if (reply.status == ReplyStatus::kReadCountOutdated ||
-      (reply.status == ReplyStatus::kVersionMismatch && record_table_version(payload))) {
+      (reply.status == ReplyStatus::kVersionMismatch && record_change_result(payload))) {
     reset_backoff(part);
     return send_part(part);
   }

@@ -94,6 +94,7 @@ class VolumeSession final : public ServerLink::User,
   void handle_notice(const ReconnectNotice& notice) override;
   void handle_health_change() override;
 
+  void raise_size(uint64_t primary_size_bytes);
   void update_size(const proto::Route& route);
   Result<> validate_range(const VolumeRequest& request) const;
   Result<> validate_request(const SessionUser& user, const VolumeRequest& request) const;
@@ -119,7 +120,7 @@ class VolumeSession final : public ServerLink::User,
   void send_remainder(PartIterator part, const Buffer& payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply, const Buffer& payload);
   // Returns whether the version in `payload` is another than the known one.
-  bool record_table_version(const Buffer& payload);
+  bool record_change_result(const Buffer& payload);
   void defer_part(PartIterator part);
   void check_deferred_parts(MonotonicTime now);
   void resume_deferred_parts();
