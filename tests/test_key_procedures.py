@@ -121,3 +121,20 @@ def test_restore_of_another_clusters_backup_revokes_no_key(create_cluster, scrat
     outcome = export.write_data(0, SECTOR)
     states = {key["name"]: key["state"] for key in cluster.run_json("key", "list")}
     assert (states[GATEWAY_NAME], outcome) == ("active", "ok")
+
+
+def test_forced_rotation_disconnects_no_host_that_has_got_its_files(deployment):
+    deployment.run("key", "create", "former", "--role", "administrator", "--output",
+                   deployment.root / "former.key")
+    deployment.run("key", "rotate", "--timeout", "1s", check=False)
+    deployment.run("key", "revoke", "former")
+    deployment.copy_files(excluded_host=deployment.topology["gateway"][0]["host"])
+    # The operator works on the control host, whose controller reads the output directory.
+    host = deployment.topology["controller"][0]["host"]
+    for path in (deployment.root / "etc" / host).glob("controller/*.key"):
+        path.unlink()
+        path.symlink_to(deployment.directory / "hosts" / host / "controller" / path.name)
+
+    result = deployment.run("key", "rotate", "--timeout", "4s", "--force", check=False)
+    disconnected = [line for line in result.stderr.splitlines() if "disconnects" in line]
+    assert not any(name in line for line in disconnected for name in deployment.get_servers())

@@ -89,6 +89,7 @@ class KeyRotateCommand : public AdminCommand {
         return {};
       }
       RETURN_IF_ERROR(write_start_epoch(inventory->table));
+      is_forced_ = false;  // No host can have the files of the further rotation yet.
       fmt::print(stderr,
                  "A key of a server or an administrator was revoked during the rotation, and may "
                  "have the new secrets, so a further rotation begins.\n");

@@ -121,6 +121,21 @@ def test_concurrent_detaches_of_one_host_fence_it(openstack):
     openstack.delete("volume", volume)
 
 
+def test_detach_spares_a_concurrent_attachment_of_its_host(openstack):
+    volume, instance = openstack.create("volume", size=1, volume_type="nbd"), str(uuid.uuid4())
+    current = openstack.attach_volume(volume, instance, GATEWAY_NAME)
+    for delay_seconds in (0.03, 0.06, 0.1, 0.15, 0.2, 0.3):
+        with ThreadPoolExecutor() as executor:
+            attach = executor.submit(openstack.attach_volume, volume, instance, GATEWAY_NAME,
+                                     is_migration=True)
+            time.sleep(delay_seconds)
+            openstack.detach_volume(current)
+        current = attach.result()
+        write_sector(current)
+    openstack.detach_volume(current)
+    openstack.delete("volume", volume)
+
+
 @pytest.mark.parametrize("mode", ["ro", "rw"])
 def test_requested_mode_applies_after_the_read_only_flag_is_cleared(openstack, mode):
     volume = openstack.create("volume", size=1, volume_type="nbd")

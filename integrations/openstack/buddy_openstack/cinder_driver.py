@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import time
 import uuid
 from collections.abc import Iterator
 from typing import Any, Optional
@@ -19,6 +20,8 @@ LOG = logging.getLogger(__name__)
 GIB = 2**30
 COPY_COUNT = 2
 MAX_SNAPSHOT_COUNT = 64
+CONNECTOR_TIMEOUT_SECONDS = 10
+CONNECTOR_POLL_INTERVAL_SECONDS = 0.1
 # Cinder stores the connector after initialize_connection, and passes it to terminate_connection.
 ATTACHMENT_ID_KEY = "buddy_attachment_id"
 CONNECTION_ID_KEY = "buddy_connection_id"  # Tells the attachments of one host apart.
@@ -56,6 +59,21 @@ def make_specification(volume: Any) -> VolumeSpecification:
                                get_limits(volume.volume_type_id))
 
 
+def list_attachment_records(volume: Any) -> Any:
+    """Reads the database, because `volume` may be older."""
+    return objects.VolumeAttachmentList.get_all_by_volume_id(cinder_context.get_admin_context(),
+                                                             volume.id)
+
+
+def wait_for_connector(volume: Any, connection_id: str) -> None:
+    """Cinder stores it directly after initialize_connection, unless that attachment has failed."""
+    deadline = time.monotonic() + CONNECTOR_TIMEOUT_SECONDS
+    while time.monotonic() < deadline and all(
+            (record.connector or {}).get(CONNECTION_ID_KEY) != connection_id
+            for record in list_attachment_records(volume)):
+        time.sleep(CONNECTOR_POLL_INTERVAL_SECONDS)
+
+
 def record_termination(volume: Any, connector: Json) -> bool:
     """Returns whether another of Cinder's attachments at that host still uses Buddy's.
 
@@ -64,8 +82,7 @@ def record_termination(volume: Any, connector: Json) -> bool:
     attachment_id, connection_id = map(connector.get, (ATTACHMENT_ID_KEY, CONNECTION_ID_KEY))
     # Without an id, the connector's own record cannot be told from the others.
     other_count = -1 if connection_id is None else 0
-    for record in objects.VolumeAttachmentList.get_all_by_volume_id(
-            cinder_context.get_admin_context(), volume.id):
+    for record in list_attachment_records(volume):
         stored = record.connector or {}
         if connection_id is not None and stored.get(CONNECTION_ID_KEY) == connection_id:
             record.connector = {**stored, IS_TERMINATED_KEY: True}
@@ -104,6 +121,7 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
         self._rescheduled_names: dict[str, str] = {}  # By the volume's id in Cinder.
+        self._last_connection_ids: dict[tuple[str, str], str] = {}  # By that id and the host.
 
     @staticmethod
     def get_driver_options() -> list[Any]:
@@ -221,7 +239,8 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
             attachment = self._backend.attach_volume(
                 volume.name, host, self.configuration.buddy_gateway_name.format(host=host),
                 self.configuration.buddy_transport, is_read_only)
-        connector.update({ATTACHMENT_ID_KEY: attachment["id"], CONNECTION_ID_KEY: str(uuid.uuid4()),
+            connection_id = self._last_connection_ids[volume.id, host] = str(uuid.uuid4())
+        connector.update({ATTACHMENT_ID_KEY: attachment["id"], CONNECTION_ID_KEY: connection_id,
                           IS_TERMINATED_KEY: False})
         # Cinder and Nova keep the value of the key "secret" out of their logs.
         address = attachment.get("uri") or attachment["socket"]
@@ -241,6 +260,9 @@ class BuddyDriver(driver.VolumeDriver):  # type: ignore[misc]
     def _detach_host(self, volume: Any, connector: Json) -> None:
         host = connector["host"]
         with self._get_lock(volume, host):
+            last_id = self._last_connection_ids.pop((volume.id, host), None)
+            if last_id and connector.get(CONNECTION_ID_KEY) not in (None, last_id):
+                wait_for_connector(volume, last_id)
             if not record_termination(volume, connector):
                 self._backend.detach_volume(volume.name, host, connector.get(ATTACHMENT_ID_KEY))
 

@@ -17,6 +17,8 @@ and an attachment's name depends only on its host.
 - Cinder's attachments at one host share one of Buddy's. A lock per volume and host keeps a new one from adopting an attachment whose deletion is under way.
 - The model that tested this fix deleted a host's two attachments concurrently, and each call counted the other's record, so nobody was fenced. Each
   connector now has its own random id, and a termination marks its record (`test_concurrent_detaches_of_one_host_fence_it`).
+- It also detached just after the same host's next attach had left the lock, and before Cinder had stored that connector. A detach now waits for the
+  host's last connector to appear (`test_detach_spares_a_concurrent_attachment_of_its_host`).
 - Each call walks the URLs by itself, and moves the common start only away from the URL that failed. A connect gets 10 s instead of 45 s.
 
 **Cost.** A repeated detach waits for the delayed one. A volume that no attempt adopts stays if `cinder-volume` restarts before Cinder deletes its record.

@@ -9,6 +9,9 @@
 | A waiting rotation overwrote a replaced key with the revoked one | Its last step used the inventory of its first | It collects the keys again | `test_waiting_rotation_keeps_a_key_that_was_replaced_meanwhile` |
 | A paused gateway was locked out, and not named | The requested handshake closed its connection, and only open ones counted | Each key's last observed state counts | `test_rotation_names_a_gateway_that_pauses` |
 
+**Regression.** The first version also applied `--force` to the further rotation, which disconnected every server. The model that tested the fix found it
+(`test_forced_rotation_disconnects_no_host_that_has_got_its_files`).
+
 **Rejected.** Following every resumed rotation with another would never end on real hosts, where each rotation takes two runs. The revoked key's own file
 would show whether it had the new secret, but operators delete such files.
 
