@@ -33,6 +33,23 @@ def try_read_block(cluster, name, offset):
             return error.errno
 
 
+@contextlib.contextmanager
+def start_unreliable_pair(create_cluster, data):
+    """Yields a cluster whose volume `disk` holds `data`, and each server's UnreliableFile."""
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.run("settings", "set", "scrub_bytes_per_second=0")
+    servers = "server-1", "server-2"
+    cluster.kill(*servers)
+    with contextlib.ExitStack() as stack:
+        stores = {server: stack.enter_context(UnreliableFile(get_store(cluster, server)))
+                  for server in servers}
+        cluster.start(*servers)
+        cluster.create_volume("disk")
+        cluster.write_volume("disk", data)
+        yield cluster, stores
+
+
 @in_private_namespaces
 def test_defragmentation_keeps_a_temporarily_unreadable_block(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -108,19 +125,9 @@ def test_repair_source_with_a_temporary_read_error_is_kept(create_cluster):
 
 @in_private_namespaces
 def test_slow_bad_sector_is_repaired_although_its_read_has_failed_over(create_cluster):
-    run_tool("ip", "link", "set", "lo", "up")
-    cluster = create_cluster("--servers", 2, "--capacity", "1G")
-    cluster.run("settings", "set", "scrub_bytes_per_second=0")
     data = os.urandom(MIB)
     block = data[DAMAGED_OFFSET:DAMAGED_OFFSET + BLOCK_BYTES]
-    servers = "server-1", "server-2"
-    cluster.kill(*servers)
-    with contextlib.ExitStack() as stack:
-        stores = {server: stack.enter_context(UnreliableFile(get_store(cluster, server)))
-                  for server in servers}
-        cluster.start(*servers)
-        cluster.create_volume("disk")
-        cluster.write_volume("disk", data)
+    with start_unreliable_pair(create_cluster, data) as (cluster, stores):
         store = stores[cluster.get_volume("disk")["primary"]]
 
         def count_instances():
@@ -171,19 +178,9 @@ def test_short_read_before_a_bad_sector_does_not_end_the_log(create_cluster):
 
 @in_private_namespaces
 def test_rollback_outlasts_read_errors_that_begin_after_its_check(create_cluster):
-    run_tool("ip", "link", "set", "lo", "up")
-    cluster = create_cluster("--servers", 2, "--capacity", "1G")
-    cluster.run("settings", "set", "scrub_bytes_per_second=0")
     data = os.urandom(MIB)
     block = data[DAMAGED_OFFSET:DAMAGED_OFFSET + BLOCK_BYTES]
-    servers = "server-1", "server-2"
-    cluster.kill(*servers)
-    with contextlib.ExitStack() as stack:
-        stores = {server: stack.enter_context(UnreliableFile(get_store(cluster, server)))
-                  for server in servers}
-        cluster.start(*servers)
-        cluster.create_volume("disk")
-        cluster.write_volume("disk", data)
+    with start_unreliable_pair(create_cluster, data) as (cluster, stores):
         cluster.run("snapshot", "create", "disk@first")
         cluster.write_volume("disk", os.urandom(MIB))
         stores[cluster.get_volume("disk")["primary"]].remaining_success_count = 1

@@ -27,5 +27,5 @@ outage of the root, in which it has promised to answer. The same holds between a
 **Cost.** After all controllers of a cell have stopped, its opens and commands wait for the root, or for `control confirm-names --all`.
 Four messages gain fields, which the previous release ignores.
 
-**Tests.** `CellTest.RemovedCellThatRestartsWithoutTheRootAnswersNoName`, `CellAnswersWithoutTheRootUnlessAllItsControllersHaveStopped`,
+**Tests.** `RemovedCellTest.AnswersNoNameAfterARestartWithoutTheRoot`, `CellTest.CellAnswersWithoutTheRootUnlessAllItsControllersHaveStopped`,
 `test_name_of_two_cells_is_refused_until_one_volume_is_deleted` and `test_root_whose_backup_lacks_a_cell_accepts_no_empty_log`.

@@ -46,13 +46,20 @@ TEST_F(CellTest, FormerClientsSurviveARestoreOfTheRoot) {
   EXPECT_TRUE(has_inherited_lock(2, "a"));
 }
 
-TEST_F(CellTest, NameOfARemovedCellIsLocked) {
-  ASSERT_TRUE(create(2, "a"));
-  stop_controllers(2);
-  cells.run_for(6s);
-  proto::AdminRequest removal;
-  removal.mutable_remove_cell()->set_cell(2);
-  ASSERT_TRUE(cells.get_root().execute_request(removal));
+// Cell 2 had the name "a", and has been stopped and removed.
+class RemovedCellTest : public CellTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(create(2, "a"));
+    stop_controllers(2);
+    cells.run_for(6s);
+    proto::AdminRequest removal;
+    removal.mutable_remove_cell()->set_cell(2);
+    ASSERT_TRUE(cells.get_root().execute_request(removal));
+  }
+};
+
+TEST_F(RemovedCellTest, NameOfARemovedCellIsLocked) {
   const auto key = std::pair(std::string("a"), CellId{2});
   const Result<StateMachine> backup = load_snapshot(take_backup(0).restore_backup().data());
   EXPECT_TRUE(backup->get_state().directory.former_clients.contains(key));
@@ -62,13 +69,7 @@ TEST_F(CellTest, NameOfARemovedCellIsLocked) {
   EXPECT_FALSE(cells.get_root().get_state().directory.former_clients.contains(key));
 }
 
-TEST_F(CellTest, RemovedCellThatRestartsWithoutTheRootAnswersNoName) {
-  ASSERT_TRUE(create(2, "a"));
-  stop_controllers(2);
-  cells.run_for(6s);
-  proto::AdminRequest removal;
-  removal.mutable_remove_cell()->set_cell(2);
-  ASSERT_TRUE(cells.get_root().execute_request(removal));
+TEST_F(RemovedCellTest, AnswersNoNameAfterARestartWithoutTheRoot) {
   stop_controllers(0);
   start_controllers(2);
   cells.run_for(10s);
