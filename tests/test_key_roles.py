@@ -5,6 +5,7 @@ import re
 import threading
 import time
 
+from control_plane import confirm_restore, restore_control_plane
 from harness import SECTOR, run_buddy, wait_until
 from native_client import (ADMIN_REPLY_TYPE, ADMIN_REQUEST_TYPE, LEADERSHIP_TYPE,
                            PROCESS_REPORT_TYPE, ROUTE_REQUEST_TYPE, TICKET_FIELD, Channel,
@@ -136,3 +137,20 @@ def test_unattached_gateway_neither_learns_nor_changes_a_volumes_status(create_c
             time.sleep(0.2)
     assert (gateway.received_names, guests - {"test"}, states & {"unavailable"}) == (
         set(), set(), set())
+
+
+def test_controllers_return_the_revocations_that_a_restore_has_removed(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    backup = cluster.directory / "backup"
+    create_key_file(cluster, "nova", "orchestrator")
+    cluster.run("control", "backup", backup)
+    cluster.run("key", "revoke", "nova")
+    servers = cluster.get_processes("server")
+    cluster.stop(*servers)
+    cluster.stop(*cluster.get_processes("controller"))
+    cluster.destroy(*cluster.get_processes("etcd"))
+    restore_control_plane(cluster, backup)
+    cluster.start(*servers)
+    confirm_restore(cluster)
+    states = {key["name"]: key["state"] for key in cluster.run_json("key", "list")}
+    assert states["nova"] == "revoked"

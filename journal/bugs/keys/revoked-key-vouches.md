@@ -18,4 +18,5 @@ revocations would have kept the operator from restoring the right one.
 **Cost.** One more file per controller, which 0.4.0 ignores. A controller that was down or cut off from the revocation until the
 outage accepts the key until it hears from one that read the log.
 
-**Test.** `test_revoked_key_cannot_vouch_for_etcd_members`, `StoredRevocationTest`.
+**Test.** `test_revoked_key_cannot_vouch_for_etcd_members`, `StoredRevocationTest`,
+`test_controllers_return_the_revocations_that_a_restore_has_removed`.
