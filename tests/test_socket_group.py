@@ -62,6 +62,19 @@ def test_listable_directory_with_other_files_gets_no_vhost_user_socket(cluster, 
 
 
 @pytest.mark.shared_cluster
+def test_group_gets_no_existing_socket_in_a_listable_directory(cluster, disk, scratch_directory):
+    gateway = create_gateway_in(cluster, scratch_directory / "run")
+    (scratch_directory / "run/unrelated").touch()
+    gateway.change_settings(socket_group_access=False)
+    with gateway:
+        path = attach_socket(cluster, gateway.name)
+        gateway.change_settings(socket_group_access=True)
+        for restart in (gateway.replace, gateway.restart):
+            restart()
+            assert attach_socket(cluster, gateway.name) == path and get_mode(path) == 0o600
+
+
+@pytest.mark.shared_cluster
 def test_reload_applies_the_setting_to_inherited_sockets(cluster, disk, scratch_directory):
     with create_gateway_in(cluster, scratch_directory / "run") as gateway:
         paths = [gateway.address, attach_socket(cluster, gateway.name)]

@@ -1,5 +1,7 @@
 """QEMU discards the dirty log of a vhost-user disk whose gateway stops during a live migration."""
 
+import copy
+import struct
 import time
 
 import pytest
@@ -7,7 +9,7 @@ import pytest
 from harness import GIB, KIB, MIB, wait_until
 from known_bugs import check_known_bug, known_bug
 from scripted_guest import ScriptedGuest
-from vhost_user import STATUS_IO_ERROR, STATUS_OK, attach_socket
+from vhost_user import STATUS_IO_ERROR, STATUS_OK, WRITE, attach_socket
 
 pytestmark = pytest.mark.shared_cluster
 DATA = b"\x5a" * (64 * KIB)
@@ -84,6 +86,105 @@ def test_guest_leaves_a_gateway_that_was_down_before_the_migration(migration, ga
     migration.start()
     assert migration.finish() == STATUS_OK
     assert set(migration.destination.read_memory(BUFFER, len(DATA))) == set(DATA)
+
+
+def get_second_disk_arguments(path):
+    return ["-chardev", f"socket,id=second,path={path},reconnect=1",
+            "-device", "vhost-user-blk-pci,chardev=second,num-queues=1,addr=5"]
+
+
+def create_second_driver(guest):
+    driver = copy.copy(guest)
+    driver.IO_BASE += 0x100
+    for name in ("DESCRIPTOR_TABLE", "AVAILABLE_RING", "USED_RING", "HEADER"):
+        setattr(driver, name, getattr(guest, name) + 64 * KIB)
+    driver.request_count = 0
+    return driver
+
+
+def start_second_driver(driver):
+    for register, value in ((0x10, driver.IO_BASE), (0x04, 5)):
+        driver.run_command(f"outl 0xcf8 {0x80000000 | 5 << 11 | register:#x}")
+        driver.run_command(f"outl 0xcfc {value:#x}")
+    driver.run_command(f"outb {driver.IO_BASE + 18:#x} 3")
+    driver.run_command(f"outl {driver.IO_BASE + 4:#x} {1 << 29:#x}")
+    driver.run_command(f"outl {driver.IO_BASE + 8:#x} {driver.DESCRIPTOR_TABLE >> 12:#x}")
+    driver.run_command(f"outb {driver.IO_BASE + 18:#x} 7")
+
+
+def write_disk(driver, address, size_bytes):
+    """Returns the request's status."""
+    driver.write_memory(driver.HEADER, struct.pack("<I4xQB", WRITE, 0, 0xff))
+    driver.write_memory(driver.DESCRIPTOR_TABLE, struct.pack(
+        "<" + "QIHH" * 3, driver.HEADER, 16, 1, 1, address, size_bytes, 1, 2,
+        driver.HEADER + 16, 1, 2, 0))
+    driver.request_count += 1
+    driver.run_command(f"writew {driver.AVAILABLE_RING + 2:#x} {driver.request_count}")
+    driver.run_command(f"outw {driver.IO_BASE + 16:#x} 0")
+    return driver.wait_for_status()
+
+
+@pytest.mark.parametrize("is_gateway_killed", [False, True])
+def test_destination_refuses_every_disk_of_a_guest_with_outdated_memory(
+        cluster, gateway, other_gateway, scratch_directory, exit_stack, is_gateway_killed):
+    cluster.create_volume("copy")
+    cluster.write_volume("disk", DATA)
+    cluster.wait_for_roles("disk")
+    uri = f"unix:{scratch_directory}/migration"
+    source = ScriptedGuest(
+        exit_stack, scratch_directory / "source", attach_socket(cluster, gateway.name),
+        *get_second_disk_arguments(attach_socket(cluster, gateway.name, volume_name="copy")))
+    source.start_driver()
+    start_second_driver(create_second_driver(source))
+    source.run_command(f"memset {BUFFER:#x} {MEMORY_BYTES - BUFFER} 0x11")
+    paths = [attach_socket(cluster, other_gateway.name, "--migrate-from", "vm", name="vm-b",
+                           volume_name=name) for name in ("disk", "copy")]
+    destination = ScriptedGuest(exit_stack, scratch_directory / "destination", paths[0],
+                                *get_second_disk_arguments(paths[1]), "-incoming", uri)
+
+    source.monitor.execute("migrate-set-parameters", **{"max-bandwidth": MIB})
+    source.monitor.execute("migrate", uri=uri)
+    wait_until(lambda: source.monitor.execute("query-migrate").get("ram", {})
+               .get("transferred", 0) > MIB, "QEMU has sent the buffer")
+    source.read_disk(0, BUFFER, len(DATA))
+    if is_gateway_killed:
+        gateway.kill()
+    source.monitor.execute("migrate-set-parameters", **{"max-bandwidth": GIB})
+    wait_until(lambda: destination.monitor.execute("query-status")["running"],
+               "the destination runs")
+
+    second_driver = create_second_driver(destination)
+    expected = (STATUS_IO_ERROR, {0}) if is_gateway_killed else (STATUS_OK, set(DATA))
+    for _ in range(2):
+        status = write_disk(second_driver, BUFFER, len(DATA))
+        assert (status, set(cluster.read_volume("copy", len(DATA)))) == expected
+        other_gateway.restart()
+
+
+@pytest.mark.parametrize("bytes_per_second", [16 * MIB, pytest.param(GIB, marks=known_bug(
+    "the migration ends before the gateway sees its log consumed", is_intermittent=True))])
+def test_paused_guest_migrates_after_its_gateway_has_returned(cluster, migration, gateway,
+                                                              bytes_per_second):
+    def get_generations():
+        return [entry["generation"] for entry in cluster.get_attachments("disk")]
+
+    source, destination = migration.source, migration.destination
+    migration.start()
+    source.read_disk(0, BUFFER, len(DATA))
+    gateway.kill()
+    time.sleep(0.5)  # QEMU must handle the disconnect while the guest runs.
+    source.monitor.execute("stop")
+    generations = get_generations()
+    gateway.start()
+    wait_until(lambda: get_generations() != generations, "QEMU has started the queue again")
+    migration.limit_bandwidth(bytes_per_second)
+    wait_until(lambda: destination.monitor.execute("query-status")["status"] == "paused",
+               "the guest has arrived")
+    destination.monitor.execute("cont")
+    status = migration.finish()
+    assert set(destination.read_memory(BUFFER, len(DATA))) == set(DATA)
+    with check_known_bug():
+        assert status == STATUS_OK
 
 
 @known_bug("the guest's memory does not tell a repeated migration from a continued one")

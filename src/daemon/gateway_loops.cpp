@@ -10,6 +10,7 @@
 #include "common/log.h"
 #include "frontend/commands/guest_statistics.h"
 #include "frontend/exports/export_name.h"
+#include "frontend/vhost_user/guest_registry.h"
 #include "rpc/admin.pb.h"
 
 namespace buddy {
@@ -42,6 +43,7 @@ void post_callback(Runtime& loop, std::function<void()> callback) {
 GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
     : main_loop_(main_loop), routes_(main_loop, post_callback), options_(std::move(options)) {
   options_.loop_group = this;
+  options_.guest_registry = std::make_shared<vhost_user::GuestRegistry>();
   options_.client.serve_request = std::bind_front(&GatewayLoops::serve_request, this);
   options_.client.shared_routes = &routes_;
   options_.client.shared_rate_limits = std::make_shared<SharedRateLimits>();

@@ -18,6 +18,9 @@
 namespace buddy {
 
 class GuestStatisticsTable;
+namespace vhost_user {
+class GuestRegistry;
+}
 
 // The longest read or write that the gateway accepts.
 inline constexpr uint64_t kMaxPayloadBytes = 32 * kMiB;
@@ -55,6 +58,7 @@ struct GatewayOptions {
   // Null with one loop.
   LoopGroup* loop_group = nullptr;
   size_t loop_index = 0;
+  std::shared_ptr<vhost_user::GuestRegistry> guest_registry;  // Shared by the loops. May be null.
   // Null if the runtime has no descriptors, and so no vhost-user sockets.
   DescriptorLoop* descriptor_loop = nullptr;
 };

@@ -41,8 +41,19 @@ any gateway can see. The same holds if 0.4.0 replaces the source's gateway durin
 
 The last two also need a used ring that begins on a page that the guest never writes. By its layout, Linux's virtio 1.0 driver has the end of the available ring on that page.
 
+**Gaps of the first fix,** found by the model that tested it:
+
+- **Other disks.** Only the disks that had a request refused, so the guest could copy an outdated page to another volume. The connections of one process now share
+  the verdict across event loops, and store it in all their rings. QEMU starts every queue before it resumes the guest, but awaits no reply. So a disk's first request
+  waits until no connection of its guest has an unhandled message. Devices of other back ends cannot be protected.
+- **A needless refusal.** If the gateway returned while the guest was paused, QEMU never stopped the queue, and the state stayed. The tester proposed to reset it
+  when all pages are marked, but a second crash would then lose those marks unnoticed. The gateway resets it once it finds the whole log cleared, which it checks
+  twice a second. A migration that sends all pages faster than that is still refused.
+- **A reload to 0.4.0** leaves the state for good. Clearing it at every handover would leave ordinary reloads unprotected. Clearing it only for 0.4.0 needs a version
+  in the handover, and would give up the refusal for a source that can lose pages. Neither was built.
+
 **Not the same bug.** The corrupt virtqueues in [the decision on vhost-user](../../decisions/vhost-user.md) had no disconnect, and the differing pages also
 showed with virtio-blk over NBD, which has no such log.
 
-**Tests.** `tests/test_vhost_user_migration.py` in a real QEMU, whose first two cases fail on 0.4.0, and five cases of `VhostUserTest` from
+**Tests.** `tests/test_vhost_user_migration.py` in a real QEMU, whose first two cases fail on 0.4.0, and six cases of `VhostUserTest` from
 `GatewayThatReturnsDuringAMigrationLogsEveryPage` on.

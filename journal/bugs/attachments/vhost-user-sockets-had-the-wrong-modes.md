@@ -16,9 +16,11 @@ sets `RuntimeDirectoryMode=0710`, because systemd applies that mode again at eac
 | --- | --- |
 | A private subdirectory for the sockets | Existing sockets cannot move. After a downgrade and a reboot, 0.4.0 would not create that directory again |
 | Change the mode of any directory | A gateway that runs as root with `unix:/run/nbd.sock` would change `/run` |
-| Refuse to start in a listable directory | It would stop gateways that serve only NBD, and hang running guests at the upgrade |
+| Refuse to start in a listable directory | It would stop gateways that serve only NBD |
 
-**Cost.** A gateway with group access in a shared directory gets no new vhost-user attachment. Its existing sockets stay listable until the operator changes the
-directory's mode, as the changelog says.
+The first fix refused only new attachments. The model that tested it showed that enabling the setting then opened the existing sockets of a listable directory.
+Now no socket there gets the group's bits, and the gateway logs `vhost_user_group_access_withheld`.
 
-**Tests.** The last three of `tests/test_socket_group.py`, which fail on 0.4.0.
+**Cost.** In a listable directory with other files, the group's VMs cannot connect until the operator changes its mode, as the changelog says.
+
+**Tests.** The last four of `tests/test_socket_group.py`, each of which fails without its fix.

@@ -38,6 +38,15 @@ std::filesystem::path get_socket_path(const GatewayOptions& options, const Endpo
   return std::filesystem::path(options.socket_directory) / fmt::format("vhost-{:016x}", hash);
 }
 
+Result<> check_secrecy(const GatewayOptions& options, const std::filesystem::path& path) {
+  if (!options.has_group_access || !is_listable_by_others(path.parent_path())) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "other users can list the gateway's socket directory {}, so with "
+                    "socket_group_access they could use any socket: remove their read permission, "
+                    "or give the gateway's first Unix socket a directory of its own",
+                    path.parent_path().string());
+}
+
 }  // namespace
 
 AttachmentSocket::AttachmentSocket(Context context, Endpoint endpoint)
@@ -183,13 +192,8 @@ void AttachmentSocket::handle_inspection(const Result<proto::AttachmentResult>& 
                   fmt::format("the gateway's socket directory {} has too long a path",
                               path_.parent_path().string())});
     }
-    if (context_.gateway.options.has_group_access && is_listable_by_others(path_.parent_path())) {
-      return end({ErrorCode::kFailedPrecondition,
-                  fmt::format("other users can list the gateway's socket directory {}, so with "
-                              "socket_group_access they could use any socket: give the gateway's "
-                              "first Unix socket a directory of its own",
-                              path_.parent_path().string())});
-    }
+    if (const Result<> secrecy = check_secrecy(context_.gateway.options, path_); !secrecy)
+      return end(secrecy.error());
     state_ = State::kStored;
     slot_ = context_.file.allocate_slot();
     disk_.size_bytes = volume_->get_info().size_bytes;
@@ -313,7 +317,12 @@ std::string AttachmentSocket::encode_record() const {
 }
 
 Result<> AttachmentSocket::start_listening() {
-  const mode_t mode = get_socket_mode(context_.gateway.options.has_group_access);
+  const Result<> secrecy = check_secrecy(context_.gateway.options, path_);
+  if (!secrecy) {
+    log_event(LogLevel::kError, "vhost_user_group_access_withheld", "volume={} reason={:?}",
+              disk_.volume_name, secrecy.error().message);
+  }
+  const mode_t mode = get_socket_mode(context_.gateway.options.has_group_access && secrecy);
   // An inherited listener has the mode of the previous process's settings.
   if (listener_ != nullptr && chmod(path_.c_str(), mode) == 0) return {};
   Result<FileDescriptor> listener =

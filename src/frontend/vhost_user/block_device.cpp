@@ -15,6 +15,7 @@ constexpr Duration kBatchDelay = 1ns;
 constexpr size_t kMaxRequestCount = 2048;
 constexpr Duration kMinReopenDelay = 10ms;
 constexpr Duration kMaxReopenDelay = 1s;
+constexpr Duration kStartRetryDelay = 1ms;
 constexpr Duration kSpaceRetryDelay = 1s;
 
 // Any other failure of an open may pass, such as the refusal of a key that is being replaced.
@@ -139,6 +140,10 @@ void BlockDevice::serve_queues() {
   for (size_t count = 0; count < kMaxBatchRequestCount; ++count) {
     if (!(is_refused() || has_open_export()) || is_suspended_ || memory_.is_awaiting_log()) return;
     if ((!next_request_ && !take_request()) || !next_request_ || memory_.has_faulted()) return;
+    if (!is_refused() && !has_started_serving_) {
+      if (!handlers_.may_start_serving()) return service_timer_->start(kStartRetryDelay);
+      has_started_serving_ = true;
+    }
     if (!is_refused() && !export_->try_admit(next_request_->parsed.block)) return;
     submit_request(std::move(*next_request_));
     next_request_.reset();

@@ -24,6 +24,9 @@ class BlockDevice {
     // Requests may have completed, the memory may have faulted, or the device may be idle.
     std::function<void()> on_progress;
     std::function<bool()> has_front_end_closed;
+    // Asked once the first request has arrived, and repeatedly until it returns true. It may call
+    // refuse_requests.
+    std::function<bool()> may_start_serving;
     TransferableConnection* transferable = nullptr;
   };
 
@@ -97,6 +100,7 @@ class BlockDevice {
   const Handlers handlers_;
   State state_ = State::kServing;
   bool is_suspended_ = false;
+  bool has_started_serving_ = false;
 
   std::map<uint32_t, Virtqueue> queues_;
   std::deque<Virtqueue*> awake_queues_;

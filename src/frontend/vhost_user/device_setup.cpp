@@ -206,14 +206,7 @@ Result<> DeviceSetup::start_queue(Virtqueue& queue) {
     RETURN_IF_ERROR(file);
     RETURN_IF_ERROR(inflight_region_.map_file(memory_, description, std::move(*file)));
   }
-  RETURN_IF_ERROR(
-      queue.start(inflight_region_, (features_ & 1ULL << VIRTIO_RING_F_EVENT_IDX) != 0));
-  if (queue.is_memory_outdated()) {
-    device_.refuse_requests({ErrorCode::kFailedPrecondition,
-                             "the source's gateway stopped during this guest's migration, so the "
-                             "guest's memory may lack data that it has read: restart the VM"});
-  }
-  return {};
+  return queue.start(inflight_region_, (features_ & 1ULL << VIRTIO_RING_F_EVENT_IDX) != 0);
 }
 
 Result<Virtqueue*> DeviceSetup::get_queue(uint32_t index) {
@@ -228,6 +221,14 @@ bool DeviceSetup::has_started_queue() const {
   return std::ranges::any_of(device_.get_queues(), [](const auto& entry) {
     return entry.second.get_state() != Virtqueue::State::kStopped;
   });
+}
+
+std::vector<UsedRing*> DeviceSetup::list_used_rings() const {
+  std::vector<UsedRing*> rings;
+  for (auto& [index, queue] : device_.get_queues()) {
+    if (queue.get_state() != Virtqueue::State::kStopped) rings.push_back(&queue.get_used_ring());
+  }
+  return rings;
 }
 
 void DeviceSetup::handle_logging_change() {

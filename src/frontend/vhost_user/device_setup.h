@@ -29,6 +29,7 @@ class DeviceSetup {
 
   Result<Virtqueue*> get_queue(uint32_t index);
   bool has_started_queue() const;
+  std::vector<UsedRing*> list_used_rings() const;  // Of the started queues.
   // Asks the front end to read the configuration again, if it has a back-end channel.
   void announce_config_change();
 

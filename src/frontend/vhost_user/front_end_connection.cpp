@@ -59,12 +59,40 @@ void FrontEndConnection::handle_tick() {
               "volume={} remedy=\"if the guest runs, its disk hangs: pause and resume it\"",
               handlers_.get_disk().volume_name);
   }
+  if (setup_ == nullptr) return;
+  check_guest_memory();
+  check_log();
   announce_size();
+}
+
+void FrontEndConnection::check_guest_memory() {
+  const std::vector<UsedRing*> rings = setup_->list_used_rings();
+  if (std::ranges::any_of(rings, &UsedRing::is_memory_outdated)) guest_->mark_memory_outdated();
+  if (!guest_->is_memory_outdated()) return;
+  for (UsedRing* ring : rings) ring->mark_memory_outdated();
+  device_->refuse_requests({ErrorCode::kFailedPrecondition,
+                            "the source's gateway stopped during this guest's migration, so the "
+                            "guest's memory may lack data that it has read: restart the VM"});
+}
+
+// QEMU starts all queues of all disks before it resumes the guest, but awaits no reply.
+bool FrontEndConnection::may_start_serving() {
+  if (guest_->has_pending_messages()) return false;
+  check_guest_memory();
+  return !is_refused();
+}
+
+// QEMU never stops the queues that it has started for a paused guest, so only this clears them.
+void FrontEndConnection::check_log() {
+  std::vector<UsedRing*> rings = setup_->list_used_rings();
+  std::erase_if(rings, std::not_fn(&UsedRing::has_logged_completions));
+  if (rings.empty() || !memory_.is_log_consumed()) return;
+  for (UsedRing* ring : rings) ring->forget_logged_completions();
 }
 
 // QEMU ignores the request while the device is stopped, so it is repeated until the size is read.
 void FrontEndConnection::announce_size() {
-  if (setup_ && setup_->has_started_queue() && draining_queue_ == nullptr &&
+  if (setup_->has_started_queue() && draining_queue_ == nullptr &&
       reported_size_bytes_ != handlers_.get_disk().size_bytes &&
       context_.runtime.get_time() >= last_message_time_ + kExchangeTimeout) {
     setup_->announce_config_change();
@@ -131,6 +159,7 @@ void FrontEndConnection::continue_transferred(const std::shared_ptr<ConnectionGr
     if (const Result<> result = setup_->apply_setting(message); !result)
       return close(result.error());
   }
+  check_guest_memory();
   if (!state.has_draining_queue()) return;
   const Result<> result = begin_draining(encode_struct(RingState{state.draining_queue()}));
   result ? handle_progress() : close(result.error());
@@ -144,19 +173,31 @@ void FrontEndConnection::receive_messages() {
     }
     if (draining_queue_ != nullptr) return;
     if (device_ == nullptr && !try_identify_front_end()) return;
-    Result<std::optional<Message>> received = reader_.receive_message(socket_->get());
-    if (!received) return close(received.error());
-    std::optional<Message>& message = *received;
-    if (!message) return;
-    last_message_time_ = context_.runtime.get_time();
-    const uint32_t request = message->header.request;
-    if (const Result<> result = handle_message(std::move(*message)); !result) {
-      return close(
-          {result.error().code, fmt::format("request={}: {}", request, result.error().message)});
-    }
-    handle_progress();
+    guest_->set_receiving(true);
+    const bool has_received = receive_message();
+    if (guest_ != nullptr) guest_->set_receiving(false);
+    if (!has_received) return;
   }
   receive_timer_->start(Duration::zero());
+}
+
+bool FrontEndConnection::receive_message() {
+  Result<std::optional<Message>> received = reader_.receive_message(socket_->get());
+  if (!received) {
+    close(received.error());
+    return false;
+  }
+  std::optional<Message>& message = *received;
+  if (!message) return false;
+  last_message_time_ = context_.runtime.get_time();
+  const uint32_t request = message->header.request;
+  if (const Result<> result = handle_message(std::move(*message)); !result) {
+    close({result.error().code, fmt::format("request={}: {}", request, result.error().message)});
+    return false;
+  }
+  if (request == kSetRingKick) check_guest_memory();
+  handle_progress();
+  return true;
 }
 
 // No relay can serve several guests on this protocol, so every visible process is identified.
@@ -180,8 +221,11 @@ void FrontEndConnection::create_device(Peer peer) {
           .on_progress = [this] { handle_progress(); },
           .has_front_end_closed =
               [this] { return socket_ == nullptr || has_peer_closed(socket_->get()); },
+          .may_start_serving = [this] { return may_start_serving(); },
           .transferable = this});
   setup_ = std::make_unique<DeviceSetup>(loop_, memory_, *device_);
+  guest_ = std::make_unique<GuestRegistry::Member>(context_.options.guest_registry.get(),
+                                                   peer_.process, socket_->get());
   if (refusal_) device_->refuse_requests(*refusal_);
 }
 
@@ -306,6 +350,7 @@ void FrontEndConnection::close(const Error& reason) {
   log_event(is_expected ? LogLevel::kInfo : LogLevel::kWarning, "vhost_user_closed",
             "volume={} client={:?} reason={:?}", handlers_.get_disk().volume_name,
             peer_.description, reason.message);
+  guest_.reset();
   socket_.reset();
   draining_queue_ = nullptr;
   if (device_ != nullptr) device_->stop();

@@ -2,6 +2,7 @@
 
 #include "frontend/replacement/replacement_link.h"
 #include "frontend/vhost_user/device_setup.h"
+#include "frontend/vhost_user/guest_registry.h"
 
 namespace buddy::vhost_user {
 
@@ -54,7 +55,14 @@ class FrontEndConnection final : public TransferableConnection {
 
   // Tells the front end of a size that it has not read.
   void announce_size();
+  // Exchanges the verdict on the guest's memory with its other disks, and refuses if it is
+  // outdated.
+  void check_guest_memory();
+  bool may_start_serving();
+  void check_log();
   void receive_messages();
+  // Returns false if there is no message, or the connection has closed.
+  bool receive_message();
   bool try_identify_front_end();
   void create_device(Peer peer);
   Result<> handle_message(Message message);
@@ -79,8 +87,9 @@ class FrontEndConnection final : public TransferableConnection {
   bool has_stopped_queue_ = false;
 
   GuestMemory memory_;
-  std::unique_ptr<BlockDevice> device_;  // From the first message on.
-  std::unique_ptr<DeviceSetup> setup_;   // From then until the close.
+  std::unique_ptr<BlockDevice> device_;           // From the first message on.
+  std::unique_ptr<DeviceSetup> setup_;            // From then until the close.
+  std::unique_ptr<GuestRegistry::Member> guest_;  // Exists together with setup_.
   // Its kGetRingBase is unanswered, and no later message is read meanwhile.
   Virtqueue* draining_queue_ = nullptr;
   uint64_t reported_size_bytes_ = 0;

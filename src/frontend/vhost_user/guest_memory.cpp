@@ -1,6 +1,7 @@
 #include "frontend/vhost_user/guest_memory.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "common/check.h"
 #include "common/seeded_bug.h"
@@ -134,6 +135,14 @@ void GuestMemory::log_all_pages() {
     const uint64_t first_index = std::min(region.guest_address / kAddressesPerByte + 1, end_index);
     std::ranges::fill(log.subspan(first_index, end_index - first_index), std::byte{0xff});
   }
+}
+
+bool GuestMemory::is_log_consumed() const {
+  if (log_ == nullptr) return false;
+  // Each byte equals its successor.
+  const ByteSpan log = log_->get_bytes();
+  return !log.empty() && log.front() == std::byte{0} &&
+         std::memcmp(log.data(), log.data() + 1, log.size() - 1) == 0;
 }
 
 SegmentCursor::SegmentCursor(GuestMemory& memory, const SegmentList& segments,

@@ -52,6 +52,8 @@ class GuestMemory {
   [[nodiscard]] bool write(uint64_t address, ByteSpan bytes);
   void log_write(Segment segment);
   void log_all_pages();
+  // Whether there is a log, and the front end has cleared all its bits.
+  bool is_log_consumed() const;
 
  private:
   // Calls visit(bytes, offset in `segment`) for each contiguous piece.

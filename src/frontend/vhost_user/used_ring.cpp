@@ -40,8 +40,8 @@ void UsedRing::log_all() const {
   if (log_address_) memory_.log_write({*log_address_, get_used_ring_bytes(size_)});
 }
 
-// In kStarted, the used index is that of the log's start. The guest's own index is never outdated,
-// so equal ones prove that the source had no request.
+// In kStarted, the used index is that of the state's start. The guest's own index is never
+// outdated, so equal ones prove that the source had no request.
 void UsedRing::check_migrated_memory(uint16_t guest_available_index) {
   if (log_state_ == LogState::kHasCompletions ||
       (log_state_ == LogState::kStarted && guest_available_index != index_)) {

@@ -36,6 +36,10 @@ class UsedRing {
   // Whether that memory may lack a page that the source's gateway has written. Only the guest's
   // next setup of the ring ends this.
   bool is_memory_outdated() const { return log_state_ == LogState::kLost; }
+  void mark_memory_outdated() { set_log_state(LogState::kLost); }
+  bool has_logged_completions() const { return log_state_ == LogState::kHasCompletions; }
+  // The front end has read the whole log, so no earlier completion can be lost with it.
+  void forget_logged_completions() { set_log_state(LogState::kStarted); }
   // Pass false once the front end needs the log no more, or is about to read it for the last time.
   void set_logging(bool is_logging);
 
@@ -51,7 +55,7 @@ class UsedRing {
   // The value of the ring's flags.
   enum class LogState : uint16_t {
     kNone = 0,
-    // Stored before the migration sends its first page. Later states may not reach the destination.
+    // First stored before the migration sends a page. Later changes may not reach the destination.
     kStarted = 0xb100,
     kHasCompletions = 0xb200,
     kLost = 0xb300,

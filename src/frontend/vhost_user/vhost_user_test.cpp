@@ -515,6 +515,22 @@ TEST_F(VhostUserTest, DestinationServesAGuestThatHadNoRequestDuringItsMigration)
   EXPECT_TRUE(try_read());
 }
 
+TEST_F(VhostUserTest, DestinationServesAGuestWhoseSourceHadReadItsWholeLog) {
+  for (const bool has_later_request : {false, true}) {
+    start_migration();
+    ASSERT_TRUE(try_read());
+    const std::vector<uint8_t> zeros(get_log_bytes());
+    ASSERT_GT(pwrite(log_file.get(), zeros.data(), zeros.size(), 0), 0);
+    run_for(1s);
+    if (has_later_request) {
+      ASSERT_TRUE(try_read());
+      run_for(1s);
+    }
+    connect_destination();
+    EXPECT_EQ(try_read(), !has_later_request);
+  }
+}
+
 TEST_F(VhostUserTest, GuestLeavesADeadGatewayAfterACancelledMigration) {
   for (const bool is_cancelled_without_gateway : {false, true}) {
     start_migration();

@@ -47,8 +47,8 @@ class Virtqueue {
   Result<> locate_rings();
   // Call it after logging has begun or ended, and after a change of the log.
   void handle_logging_change();
-  // See UsedRing. Requires a started queue.
-  bool is_memory_outdated() const { return used_ring_.is_memory_outdated(); }
+  // For the state of the migration. Requires a started queue.
+  UsedRing& get_used_ring() { return used_ring_; }
   void begin_draining();
   // Requires that no request is in flight.
   void stop();
