@@ -312,6 +312,50 @@ def test_lagging_member_never_receives_a_database_with_skipped_entries(create_cl
     assert last_record in records
 
 
+def test_member_applies_the_entries_that_replace_its_uncommitted_ones(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.kill(*CONTROLLERS)
+    damaged = find_etcd_leader(cluster)
+    intact, absent = (name for name in MEMBERS if name != damaged)
+    etcd_commands = [get_etcd_command(cluster, name) for name in (intact, absent)]
+    pids = [cluster.get_processes()[name]["pid"] for name in (intact, absent)]
+    append_raft_entries(cluster, damaged, 1)
+    path = get_database_path(cluster, damaged)
+    last_key = base64.b64decode(read_records(cluster, damaged)[-1]["key"])
+    wait_until(lambda: last_key in path.read_bytes(), f"{damaged} has synced")
+    # The leader stores these requests, which are no appends, but cannot commit them.
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(connect_member(cluster, damaged)) for _ in range(20)]
+        for connection in connections:
+            connection.connect()
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        with ThreadPoolExecutor(len(connections)) as pool:
+            for connection in connections:
+                pool.submit(try_call, connection, "kv/deleterange", key=encode_key("absent"))
+    cluster.kill(*MEMBERS)
+    cluster.start(damaged)
+    position = wait_until(lambda: re.search(r"etcd_member_waiting.* index=([1-9]\d*)",
+                                            read_log(cluster, damaged)), "it reads its log")
+    cluster.kill(damaged)
+    path.write_bytes(replace_consistent_index(path.read_bytes(), int(position[1])))
+
+    with run_without_launcher(etcd_commands[0]):
+        with run_without_launcher(etcd_commands[1]):
+            cluster.start(*CONTROLLERS)
+            wait_for_control_leader(cluster)
+            last_record = read_records(cluster, intact)[-1]
+        with connect_member(cluster, intact) as connection:
+            wait_until(lambda: "leader" not in try_call(connection, "maintenance/status"),
+                       f"{intact} has no leader")
+        cluster.start(damaged)
+        with connect_member(cluster, damaged) as connection:
+            vouch_until(cluster, lambda: try_call(connection, "kv/range", **RECORD_RANGE),
+                        f"{damaged} starts from its disk")
+        assert last_record in read_records(cluster, damaged)
+        wait_for_control_leader(cluster)
+
+
 def test_lagging_member_refuses_a_database_that_is_behind_its_own(create_cluster):
     cluster = create_cluster("--servers", 2)
     old_database = copy_database(cluster, "etcd-3")

@@ -12,6 +12,8 @@
 namespace buddy {
 
 inline constexpr size_t kMaxLogRecordBytes = 512 * kKiB;
+// The quota of etcd's database, which no snapshot or backup can exceed.
+inline constexpr uint64_t kMaxLogBytes = 8 * kGiB;
 
 struct LogHead {
   uint64_t term = 0;

@@ -194,6 +194,7 @@ EtcdAlarm parse_alarm(std::string_view key) {
 
 Result<DatabaseSummary> inspect_database(ByteSpan database) {
   uint64_t consistent_index = 0;
+  uint64_t offset_bytes = 0;
   std::set<EtcdAlarm> alarms;
   std::map<std::string, std::string, std::less<>> values;
   PageTreeReader reader(database,
@@ -203,6 +204,7 @@ Result<DatabaseSummary> inspect_database(ByteSpan database) {
                           if (bucket_name != "meta" || key != "consistent_index") return true;
                           if (value.size() != sizeof(uint64_t)) return false;
                           consistent_index = load_big_endian(to_text(value));
+                          offset_bytes = value.data() - database.data();
                           return true;
                         });
   if (!reader.read_buckets()) {
@@ -213,6 +215,7 @@ Result<DatabaseSummary> inspect_database(ByteSpan database) {
   }
   return verify_stored_log(values).map([&](const StoredHead& head) {
     DatabaseSummary summary{.consistent_index = consistent_index,
+                            .consistent_index_offset_bytes = offset_bytes,
                             .last_record_index = head.last_index,
                             .alarms = alarms};
     if (!alarms.empty()) return summary;

@@ -20,8 +20,9 @@ struct EtcdAlarm {
 };
 
 struct DatabaseSummary {
-  uint64_t consistent_index = 0;   // etcd applies only the Raft entries after it.
-  uint64_t last_record_index = 0;  // Of the control log.
+  uint64_t consistent_index = 0;               // etcd applies only the Raft entries after it.
+  uint64_t consistent_index_offset_bytes = 0;  // Where the file stores it, in big-endian order.
+  uint64_t last_record_index = 0;              // Of the control log.
   // The keys that an append compares, with "" for an absent one. Empty during an alarm of etcd,
   // when no append succeeds.
   std::vector<KeyValue> compared_values;

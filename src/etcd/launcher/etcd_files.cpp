@@ -124,6 +124,10 @@ class WriteAheadLogReader {
   std::optional<uint64_t> get_unapplied_append_index() const {
     return append_finder_.get_append_index();
   }
+  // An append that an alarm has rejected would succeed if it were applied again after the alarm.
+  uint64_t get_replay_index() const {
+    return std::max(commit_index_, append_finder_.get_alarm_end_index());
+  }
   // etcd ignores a snapshot that it received just before a crash, without the hard state after it.
   RaftPosition find_committed_snapshot() const {
     const auto latest =
@@ -270,9 +274,12 @@ Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
   if (reader.get_position().index == 0) {
     return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
   }
-  return WriteAheadLogSummary{reader.get_position(), reader.find_committed_snapshot(),
-                              reader.get_cluster_identifier(), reader.get_member_identifier(),
-                              reader.get_unapplied_append_index()};
+  return WriteAheadLogSummary{reader.get_position(),
+                              reader.find_committed_snapshot(),
+                              reader.get_cluster_identifier(),
+                              reader.get_member_identifier(),
+                              reader.get_unapplied_append_index(),
+                              reader.get_replay_index()};
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ struct WriteAheadLogSummary {
   uint64_t cluster_identifier = 0;
   uint64_t member_identifier = 0;
   std::optional<uint64_t> unapplied_append_index;  // See UnappliedAppendFinder.
+  // Later entries may be uncommitted, and applying them again leaves every key's value unchanged.
+  uint64_t replay_index = 0;
 };
 
 // Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.

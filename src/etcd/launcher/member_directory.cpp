@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include <boost/endian/arithmetic.hpp>
+
 #include "common/log.h"
 #include "etcd/client/log_operations.h"
 #include "etcd/launcher/etcd_database.h"
@@ -160,6 +162,24 @@ Result<> MemberDirectory::commit_all_entries() const {
   const auto alarms = list_database_alarms();
   RETURN_IF_ERROR(alarms);
   return commit_write_ahead_log(get_member_path() / "wal", make_truncation_marker(), *alarms);
+}
+
+Result<> MemberDirectory::rewind_consistent_index() const {
+  const fs::path path = get_database_path();
+  const Result<DatabaseSummary> database = inspect_database(read_file_or_empty(path).span());
+  RETURN_IF_ERROR(database);
+  const Result<WriteAheadLogSummary> log = inspect_write_ahead_log(get_member_path() / "wal", {});
+  RETURN_IF_ERROR(log);
+  if (log->replay_index == 0 || database->consistent_index <= log->replay_index) return {};
+  const boost::endian::big_uint64_t index = log->replay_index;
+  const auto offset = static_cast<off_t>(database->consistent_index_offset_bytes);
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (file.is_open() && pwrite(file.get(), &index, sizeof(index), offset) == sizeof(index) &&
+      fsync(file.get()) == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kIoError, "cannot write to {}: {}", path.string(),
+                    describe_errno(errno));
 }
 
 Result<> MemberDirectory::discard_data() const {

@@ -41,6 +41,9 @@ class MemberDirectory {
   // Keeps the whole log through --force-new-cluster, deactivates every alarm, and sets
   // LogHead::is_truncated.
   Result<> commit_all_entries() const;
+  // Lowers the database's consistent_index to the entries that the log knows as committed. Damage
+  // may have raised it past others, and etcd would skip the entries that later replace those.
+  Result<> rewind_consistent_index() const;
   // Moves etcd's data aside, in place of any that was moved aside earlier.
   Result<> discard_data() const;
   // The temporary files in which etcd receives its leader's database.

@@ -1,4 +1,5 @@
 #include "etcd/launcher/member_launcher.h"
+#include "control/log/durable_log.h"
 
 #include <algorithm>
 #include <random>
@@ -30,7 +31,6 @@ constexpr std::array kFixedArguments = {"--heartbeat-interval=25",
                                         "--pre-vote",
                                         "--strict-reconfig-check=false",
                                         "--snapshot-count=1000",
-                                        "--quota-backend-bytes=8589934592",
                                         "--auto-compaction-mode=revision",
                                         "--auto-compaction-retention=10000",
                                         "--client-cert-auth",
@@ -136,6 +136,8 @@ class MemberLauncher {
       const StartDecision decision = decide_start(endpoint_.get_report(), reports);
       const bool is_waiting = decision.action == StartAction::kWait;
       log_progress(is_waiting ? "etcd_member_waiting" : "etcd_member_starting", decision.reason);
+      if (decision.action == StartAction::kRestart)
+        RETURN_IF_ERROR(directory_.rewind_consistent_index());
       if (!is_waiting) return StartPlan{endpoint_.get_report().bootstrap_token, options_.members};
     }
   }
@@ -255,6 +257,7 @@ class MemberLauncher {
           fmt::format("{}trusted-ca-file={}", prefix, options_.tls.certificate_path));
     }
     arguments.insert(arguments.end(), kFixedArguments.begin(), kFixedArguments.end());
+    arguments.push_back(fmt::format("--quota-backend-bytes={}", kMaxLogBytes));
     if (plan.bootstrap_token != 0) {
       arguments.push_back(fmt::format("--initial-cluster-token={:016x}", plan.bootstrap_token));
     }

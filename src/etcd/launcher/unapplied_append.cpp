@@ -23,6 +23,7 @@ void UnappliedAppendFinder::add_entry(uint64_t index, std::string_view request) 
   // etcd rejects committed transactions during an alarm.
   const bool is_alarm_ended =
       parse_message(message.strings[kAlarm]).integers[kAlarmActionField] == kDeactivateAction;
+  alarm_end_index_ = is_alarm_ended ? index : std::min(alarm_end_index_, index - 1);
   if (is_alarm_ended || append_index_ >= index) append_index_.reset();
   if (!append_index_ && is_satisfied(message.strings[kTransaction])) append_index_ = index;
 }

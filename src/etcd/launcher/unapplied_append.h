@@ -24,6 +24,8 @@ class UnappliedAppendFinder {
   // The leader's snapshot has replaced the log, whose last entries may never have been committed.
   void discard_entries() { append_index_.reset(); }
 
+  // Of the last entry that deactivates an alarm, or 0.
+  uint64_t get_alarm_end_index() const { return alarm_end_index_; }
   std::optional<uint64_t> get_append_index() const { return append_index_; }
 
  private:
@@ -31,6 +33,7 @@ class UnappliedAppendFinder {
 
   std::vector<KeyValue> compared_values_;
   std::optional<uint64_t> append_index_;
+  uint64_t alarm_end_index_ = 0;
 };
 
 }  // namespace buddy
