@@ -37,6 +37,8 @@ class ControlSession {
   // Until a controller has checked that the disk is not old, the store must not change.
   bool is_accepted() const { return is_accepted_; }
   uint64_t get_incarnation() const { return incarnation_; }
+  // 0 until a leader has first accepted the store.
+  uint64_t get_cluster_id() const { return record_.cluster_id; }
   // See ReplicaHost::get_cluster_version.
   ClusterVersion get_cluster_version() const {
     return static_cast<ClusterVersion>(record_.cluster_version);

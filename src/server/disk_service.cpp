@@ -159,8 +159,7 @@ RevocationTracker::Handlers DiskService::make_revocation_handlers() {
           .send_to_peers =
               [this](const auto& records) {
                 links_.send_to_all_peers(FrameType::kRevocations, records);
-              },
-          .send_to_leader = [this](const auto& records) { control_.send_revocations(records); }};
+              }};
 }
 
 LinkContext DiskService::make_link_context() {
@@ -242,7 +241,10 @@ ControlSession::Handlers DiskService::make_control_handlers() {
           .complete_heartbeat = complete_heartbeat,
           .complete_batch = complete_batch,
           .on_revocations =
-              std::bind_front(&RevocationTracker::handle_controller_records, &revocations_)};
+              [this](const proto::KeyRecords& records) {
+                revocations_.handle_controller_records(records);
+                revocation_archive_.handle_controller_records(records);
+              }};
 }
 
 void DiskService::route_connection(std::unique_ptr<Connection> connection,
@@ -275,6 +277,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   for (const uint64_t disk : message.overdue_disks()) links_.probe_peer(DiskId{disk});
   replicas_.handle_controller_message(message);
   if (message.has_register_reply()) {
+    revocation_archive_.set_cluster_id(control_.get_cluster_id());
     replicas_.get_scheduler().set_registered(true);
     replicas_.activate_all_replicas();
     schedule_poll();
@@ -332,7 +335,8 @@ void DiskService::run_periodic_work() {
   }
   if (!is_second_tick) return;
 
-  revocations_.return_lost_revocations();
+  revocation_archive_.visit_lost_records(
+      [this](const proto::KeyRecords& records) { control_.send_revocations(records); });
   const LatencyHistogram& latencies = statistics_.finish_interval(runtime_.get_time());
   baseline_.record_interval(latencies, statistics_.get_written_bytes(),
                             fill_receiver_.update_sources() || fill_sender_.has_flows());

@@ -22,6 +22,7 @@
 #include "server/import_pacer.h"
 #include "server/link_table.h"
 #include "server/performance_meter.h"
+#include "server/revocation_archive.h"
 #include "server/revocation_tracker.h"
 #include "server/spare_space_monitor.h"
 #include "server/test_load.h"
@@ -119,6 +120,7 @@ class DiskService final : private ReplicaHost {
   LoadMeter load_meter_;
   KeyAdmission admission_;
   RevocationTracker revocations_{make_revocation_handlers()};
+  RevocationArchive revocation_archive_{runtime_, options_.store_path + ".revocations"};
   LinkTable links_;
   TestLoad test_load_{runtime_, store_, links_};
   ClientSessions clients_;

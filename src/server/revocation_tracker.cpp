@@ -9,11 +9,6 @@ constexpr Duration kPeerTableLifetime = 60s;
 }  // namespace
 
 void RevocationTracker::handle_controller_records(const proto::KeyRecords& records) {
-  KeyTable received;
-  received.merge(records);
-  is_controller_behind_ = !received.has_revocations(signed_records_);
-  if (!is_controller_behind_) signed_records_ = records;
-
   if (controller_table_.has_revocations(records)) return;
   controller_table_.merge(records);
   records_ = controller_table_.encode_revocations();
@@ -32,10 +27,6 @@ void RevocationTracker::update(MonotonicTime now, bool has_leader) {
   if (now >= peer_table_expiry_time_) peer_table_ = {};
   const bool has_leader_changed = std::exchange(has_leader_, has_leader) != has_leader;
   if (std::exchange(has_new_peer_records_, false) || has_leader_changed) enforce();
-}
-
-void RevocationTracker::return_lost_revocations() const {
-  if (is_controller_behind_) handlers_.send_to_leader(signed_records_);
 }
 
 void RevocationTracker::enforce() {

@@ -4,7 +4,7 @@
 //
 // Every controller sends its revocations on a new channel and after each change. A server accepts
 // no connection before a leader has accepted it, so it has them first after a restart too. It never
-// forgets one, and returns to the leader those that a restore has removed from the log.
+// forgets one while it runs. See also RevocationArchive.
 //
 // Servers pass on to their peers what they have from controllers, so that revocations reach a
 // server that is cut off from all controllers. Peers are less trusted: what they send counts only
@@ -23,7 +23,6 @@ class RevocationTracker {
   struct Handlers {
     std::function<void(const KeyTable&)> enforce;
     std::function<void(const proto::KeyRecords&)> send_to_peers;
-    std::function<void(const proto::KeyRecords&)> send_to_leader;
   };
 
   explicit RevocationTracker(Handlers handlers) : handlers_(std::move(handlers)) {}
@@ -33,8 +32,6 @@ class RevocationTracker {
   void handle_peer_records(const proto::KeyRecords& records);
   // Call periodically.
   void update(MonotonicTime now, bool has_leader);
-  // Call about once a second.
-  void return_lost_revocations() const;
 
   // What a new peer gets.
   const proto::KeyRecords& get_records() const { return records_; }
@@ -45,9 +42,6 @@ class RevocationTracker {
   const Handlers handlers_;
   KeyTable controller_table_;
   proto::KeyRecords records_;  // Of controller_table_.
-  // The newest message of a controller, with its signature, and whether the last one lacked a part.
-  proto::KeyRecords signed_records_;
-  bool is_controller_behind_ = false;
   KeyTable peer_table_;
   bool has_new_peer_records_ = false;
   bool has_leader_ = false;

@@ -85,7 +85,9 @@ TEST_F(ReturningDiskTest, DiskThatReturnsAfterTheRebuildIsEmptiedAndUsed) {
   ASSERT_TRUE(cluster->write_blocks(volume, 4));
   return_disk();
   expect_convergence();
-  EXPECT_EQ(old_buddy->get_host().get_disk().take_snapshot().size(), 1);
+  SimulatedDisk::Snapshot files = old_buddy->get_host().get_disk().take_snapshot();
+  std::erase_if(files, [](const auto& file) { return file.first.ends_with(".revocations"); });
+  EXPECT_EQ(files.size(), 1);
 }
 
 TEST_F(ReturningDiskTest, RemovedServerThatReturnsDuringTheRebuildKeepsItsCopy) {

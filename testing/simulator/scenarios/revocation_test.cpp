@@ -124,5 +124,27 @@ TEST_F(RevocationTest, ServersReturnARevocationThatARestoreHasLost) {
       cluster->run_until([&] { return cluster->get_state().keys.is_revoked(kGateway); }, 3s));
 }
 
+TEST_F(RevocationTest, ServersReturnTheLatestRevocationsAfterAPowerLoss) {
+  proto::AdminRequest request;
+  request.mutable_read_backup();
+  *request.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+  // The list exceeds a block, and each region is replaced many times.
+  for (int index = 0; index < 40; ++index) {
+    proto::AdminRequest revocation;
+    revocation.mutable_change_keys()->mutable_revoke()->set_name(fmt::format("{:0128}", index));
+    ASSERT_TRUE(cluster->execute_request(revocation));
+  }
+  revoke_key();
+  cluster->run_for(100ms);
+  for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
+  cluster->wipe_control_plane();
+  for (SimulatedServer& server : cluster->get_servers()) server.start();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->execute_request(request));
+  EXPECT_TRUE(
+      cluster->run_until([&] { return cluster->get_state().keys.is_revoked(kGateway); }, 5s));
+  EXPECT_EQ(cluster->get_state().keys.encode_revocations().keys_size(), 41);
+}
+
 }  // namespace
 }  // namespace buddy
