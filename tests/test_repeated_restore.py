@@ -3,7 +3,7 @@
 import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, has_finding, restore_control_plane
-from harness import SECTOR, wait_until
+from harness import GATEWAY_NAME, SECTOR, wait_until
 from namespaces import run_tool
 from test_restore_with_outdated_store import (create_written_volume, get_store_path,
                                               list_quarantined_stores)
@@ -203,3 +203,44 @@ def test_one_missed_store_without_later_writes_costs_no_data(create_cluster, is_
     assert cluster.read_volume("vm", len(SECTOR)) == AFTER_RESTORE
     cluster.kill(get_members(cluster, "vm")[0])
     assert cluster.read_volume("vm", len(SECTOR)) == AFTER_RESTORE
+
+
+def test_stores_of_two_restores_with_the_same_terms_are_not_combined(create_cluster):
+    cluster = create_cluster("--servers", 2, "--capacity", "256M")
+    servers = list(cluster.get_processes("server"))
+    create_written_volume(cluster, "vm")
+    backup = cluster.directory / "control.backup"
+    cluster.run("control", "backup", backup)
+
+    def stop_and_save(version):
+        cluster.stop(GATEWAY_NAME, *cluster.get_processes("api"), *servers)
+        destroy_control_plane(cluster)
+        for name in servers:
+            get_store_path(cluster, name).rename(cluster.directory / f"{version}-{name}")
+
+    def restore_with(*versions):
+        for name, version in zip(servers, versions):
+            run_tool("cp", "--sparse=always", cluster.directory / f"{version}-{name}",
+                     get_store_path(cluster, name))
+        restore_control_plane(cluster, backup)
+        cluster.start(*servers, GATEWAY_NAME)
+
+    stop_and_save("original")
+    for version, data in (("first", BEFORE_RESTORE), ("second", AFTER_RESTORE)):
+        restore_with("original", "original")
+        confirm_restore(cluster)
+        cluster.write_volume("vm", data)
+        stop_and_save(version)
+
+    restore_with("first", "second")
+    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
+    for name in servers:
+        wait_until_server_is_up(cluster, name)
+    assert "continue from different restores" in cluster.run_failing("control", "confirm")
+    assert "different restores" in cluster.run_failing("volume", "confirm", "vm", "--force")
+    assert not list_quarantined_stores(cluster)
+
+    stop_and_save("mixed")
+    restore_with("first", "first")
+    confirm_restore(cluster)
+    assert cluster.read_volume("vm", len(SECTOR)) == BEFORE_RESTORE

@@ -379,3 +379,33 @@ def test_confirmation_accounts_for_every_server_of_a_current_inventory(create_cl
     assert "server-2" in cluster.run_failing("control", "confirm", "--inventory", inventory)
     cluster.run("control", "confirm", "--lost", "server-3")
     cluster.create_volume("disk", "4M")
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_running_server_that_the_backup_lists_as_removed_keeps_serving(create_cluster, is_stopped):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("earlier", "1M")  # Its copy keeps the store from being quarantined.
+    backup = cluster.directory / "control.backup"
+    if is_stopped:
+        cluster.stop("server-2")
+        wait_until(lambda: cluster.get_servers()["server-2"]["state"] != "up", "server-2 is down")
+    cluster.run("server-admin", "remove", "server-2", "--force")
+    cluster.run("control", "backup", backup)
+    cluster.run("server-admin", "activate", "server-2")
+    cluster.start("server-2")
+    wait_until(lambda: cluster.run("volume", "create", "disk", "--size", "1M",
+                                   check=False).returncode == 0, "both servers accept a volume")
+    handle = cluster.open_export("disk")
+    handle.pwrite(SECTOR, 0)
+    log_path = cluster.directory / "logs/server-2.log"
+    reopen_count = log_path.read_text().count("disk_reopened")
+    destroy_control_plane(cluster)
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: has_finding(cluster, "restore_unconfirmed"), "the restore has a leader")
+    cluster.run("server-admin", "activate", "server-2")
+    wait_until(lambda: cluster.get_servers()["server-2"]["state"] == "up", "server-2 is up")
+    assert log_path.read_text().count("disk_reopened") == reopen_count
+    handle.pwrite(SECTOR, len(SECTOR))
+    confirm_restore(cluster)
+    cluster.wait_until_healthy()
+    assert handle.pread(2 * len(SECTOR), 0) == 2 * SECTOR

@@ -9,6 +9,7 @@
 #include "cli/admin_command.h"
 #include "cli/cluster/deployment.h"
 #include "command_line/output.h"
+#include "control/log/durable_log.h"
 #include "control/state/snapshot.h"
 #include "rpc/validation.h"
 #include "runtime/file_system.h"
@@ -17,6 +18,7 @@ namespace buddy {
 namespace {
 
 constexpr uint64_t kRestoreChunkBytes = 4 * kMiB;
+constexpr uint64_t kMinRestoreBytesPerSecond = kMiB;
 constexpr int kMaxAttemptCount = 5;
 // A running server registers and reports its copies within this time.
 constexpr Duration kReportTimeout = 10s;
@@ -122,7 +124,7 @@ class BackupCommand : public TransferCommand {
   // of the lost one.
   Result<> check_same_cluster() const {
     if (std::error_code ignored; !std::filesystem::is_regular_file(path_, ignored)) return {};
-    const Result<std::string> content = read_file(path_);
+    const Result<std::string> content = read_large_file(path_, kMaxLogBytes);
     RETURN_IF_ERROR(content);
     if (content->empty()) return {};
     const auto get_cluster_id = [](const StateMachine& machine) {
@@ -164,8 +166,9 @@ class RestoreCommand : public TransferCommand {
 
   Result<> execute() override {
     RETURN_IF_ERROR(check_one_cell(get_client()));
-    RETURN_IF_ERROR(
-        read_file(path_).map([&](std::string content) { backup_ = std::move(content); }));
+    RETURN_IF_ERROR(read_large_file(path_, kMaxLogBytes).map([&](std::string content) {
+      backup_ = std::move(content);
+    }));
     RETURN_IF_ERROR(transfer_all());
     print_result("Restored");
     if (!is_json())
@@ -175,7 +178,7 @@ class RestoreCommand : public TransferCommand {
     if (get_selected_cell().value_or(kRootCell) != kRootCell) return {};
     fmt::print(stderr,
                "warning: the restore has undone the revocations of keys since the backup, except "
-               "for those that a running server still knows: check `buddy key list`\n");
+               "for those that a server returns from its disk: check `buddy key list`\n");
     return {};
   }
 
@@ -185,7 +188,9 @@ class RestoreCommand : public TransferCommand {
     chunk.set_offset_bytes(offset_bytes);
     chunk.set_total_bytes(backup_.size());
     chunk.set_data(backup_.substr(offset_bytes, kRestoreChunkBytes));
-    RETURN_IF_ERROR(call(request));
+    // The last chunk is answered once the whole backup is in the log.
+    const Duration write_time = 1s * (backup_.size() / kMinRestoreBytesPerSecond);
+    RETURN_IF_ERROR(get_client().call(request, AdminClient::kReplyTimeout + write_time));
     if (offset_bytes + kRestoreChunkBytes >= backup_.size()) return std::nullopt;
     return offset_bytes + kRestoreChunkBytes;
   }

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kMaxOperationsPerSecond = 1'000'000'000;
 constexpr size_t kMaxAddressBytes = 300;
+constexpr size_t kMaxMountPointBytes = 4096;
 constexpr uint32_t kMaxLoopCount = 1024;
 constexpr uint64_t kMaxCapacityBytes = 1024 * kTiB;
 
@@ -128,6 +129,10 @@ Result<> validate_server(const proto::ServerDescription& description) {
   }
   if (!description.physical_host().empty())
     RETURN_IF_ERROR(validate_physical_host(description.physical_host()));
+  if (description.mount_point().size() > kMaxMountPointBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "mount_point has {} bytes, expected at most {}",
+                      description.mount_point().size(), kMaxMountPointBytes);
+  }
   if (description.loop_index() >= kMaxLoopCount) {
     return make_error(ErrorCode::kInvalidArgument, "loop_index is {}, expected less than {}",
                       description.loop_index(), kMaxLoopCount);

@@ -117,9 +117,16 @@ uint64_t find_max_file_bytes(const std::string& directory) {
 }
 
 Result<std::string> read_file(const std::string& path) {
+  return read_large_file(path, kMaxFileBytes);
+}
+
+Result<std::string> read_large_file(const std::string& path, uint64_t max_bytes) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return make_file_error("open", path);
-  return read_content(file, path, kMaxFileBytes);
+  struct stat status {};
+  if (!file.is_open() || fstat(file.get(), &status) != 0) return make_file_error("open", path);
+  if (std::cmp_greater(status.st_size, max_bytes))
+    return make_error(ErrorCode::kInvalidArgument, "{} exceeds {} bytes", path, max_bytes);
+  return read_content(file, path, S_ISREG(status.st_mode) ? max_bytes : kMaxFileBytes);
 }
 
 Result<std::string> read_private_file(const std::string& path) {

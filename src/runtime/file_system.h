@@ -35,6 +35,8 @@ uint64_t find_max_file_bytes(const std::string& directory);
 
 // Fails above 1 GiB, so that a device given by mistake cannot exhaust the memory.
 Result<std::string> read_file(const std::string& path);
+// Like read_file, but a regular file may have up to `max_bytes`.
+Result<std::string> read_large_file(const std::string& path, uint64_t max_bytes);
 
 // Fails if other users can access the file, or if it exceeds 64 KiB.
 Result<std::string> read_private_file(const std::string& path);

@@ -4,12 +4,11 @@ import time
 
 import pytest
 
-from control_plane import destroy_control_plane, restore_control_plane
 from etcd_members import MEMBERS, call_member
 from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
-from operator_partitions import (NEW_BLOCK, OLD_BLOCK, create_open_volume, cut_from_controllers,
-                                 get_host_set, open_written_export, stop_if_accepted, try_command,
+from operator_partitions import (NEW_BLOCK, create_open_volume, cut_from_controllers,
+                                 get_host_set, stop_if_accepted, try_command,
                                  wait_for_server_state)
 from partitions import get_hosts, start_partitionable_cluster
 
@@ -53,28 +52,6 @@ def test_leader_remains_after_an_accepted_stop_beside_a_cut_link(create_cluster)
         has_leader = try_command(cluster, "status")
     with check_known_bug():
         assert has_leader
-
-
-@known_bug("the restored leader fences a running server whose disk the backup lists as lost")
-def test_reactivated_server_serves_during_a_restore(create_cluster, scratch_directory):
-    cluster = create_cluster("--servers", 3)
-    server = cluster.create_volume("earlier", "4M")["primary"]
-    cluster.run("budget", "set", "--server", 0)
-    cluster.write_volume("earlier", OLD_BLOCK)
-    cluster.run("server-admin", "remove", server)
-    cluster.run("control", "backup", scratch_directory / "backup")
-    cluster.run("server-admin", "activate", server)
-    wait_for_server_state(cluster, server, "up")
-    cluster.run("volume", "create", "disk", "--count", 6, "--size", "4M")
-    name = next(volume["name"] for volume in cluster.run_json("volume", "list")
-                if volume["name"] != "earlier" and server in (volume["primary"], volume["buddy"]))
-    export = open_written_export(cluster, name)
-    destroy_control_plane(cluster)
-    assert export.write_data(0, NEW_BLOCK) == "ok"
-    restore_control_plane(cluster, scratch_directory / "backup")
-    time.sleep(3)  # The servers register again every second.
-    with check_known_bug():
-        assert export.write_data(0, NEW_BLOCK) == "ok"
 
 
 @known_bug("a drain does not check that the writer reaches a new member")

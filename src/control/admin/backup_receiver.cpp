@@ -7,7 +7,8 @@
 namespace buddy {
 namespace {
 
-constexpr uint64_t kMaxBackupBytes = 1 * kGiB;
+// Bounds the time in which the leader does not append, and the memory of its queue.
+constexpr int kVolumesPerSlice = 10'000;
 
 }  // namespace
 
@@ -46,24 +47,27 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
                       backup_ ? "are restoring" : "await the restore of");
   }
   const proto::BackupChunk& chunk = request.restore_backup();
+  if (chunk.total_bytes() > kMaxLogBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the file has {} bytes, but a control log holds at most {}",
+                      chunk.total_bytes(), kMaxLogBytes);
+  }
   if (chunk.offset_bytes() == 0) {
     sender_ = connection;
-    data_.clear();
+    reader_.emplace(chunk.total_bytes(), runtime_.get_versions().max);
   }
-  if (connection != sender_ || chunk.offset_bytes() != data_.size() ||
-      chunk.total_bytes() > kMaxBackupBytes ||
-      data_.size() + chunk.data().size() > chunk.total_bytes()) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "a chunk at offset {} of {} bytes does not continue the {} bytes received, or "
-        "the backup exceeds {} bytes",
-        chunk.offset_bytes(), chunk.total_bytes(), data_.size(), kMaxBackupBytes);
+  const uint64_t received_bytes = reader_ ? reader_->get_received_bytes() : 0;
+  if (!reader_ || connection != sender_ || chunk.offset_bytes() != received_bytes ||
+      received_bytes + chunk.data().size() > reader_->get_total_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a chunk at offset {} of {} bytes does not continue the {} bytes received",
+                      chunk.offset_bytes(), chunk.total_bytes(), received_bytes);
   }
-  data_ += chunk.data();
-  if (data_.size() < chunk.total_bytes()) return {};
+  const Result<> result = reader_->add_bytes(chunk.data());
+  if (result && reader_->get_received_bytes() < reader_->get_total_bytes()) return {};
 
-  Result<StateMachine> backup =
-      load_snapshot(std::exchange(data_, {}), runtime_.get_versions().max);
+  Result<StateMachine> backup = result ? reader_->finish() : tl::unexpected(result.error());
+  reader_.reset();
   RETURN_IF_ERROR(backup);
   if (backup->get_state().cluster_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the backup holds no cluster");
@@ -83,24 +87,28 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
 void BackupReceiver::write_backup() {
   // The sender repeats its transfer in the next term.
   if (log_.get_state().cluster_id != 0) return log_.discard_empty_cluster();
-  queue_state(backup_.value().get_state());
-  log_.get_queue().call_when_applied(
-      [this] { send_admin_result(connections_, sender_, request_id_, {}); });
-}
-
-void BackupReceiver::queue_state(const ClusterState& backup) {
   RecordQueue& queue = log_.get_queue();
   proto::LogEntry conversion;
   conversion.set_raise_cluster_version(runtime_.get_versions().min);
   queue.add_entry(std::move(conversion));
-  for (proto::LogEntry& entry : encode_fleet(backup)) {
+  for (proto::LogEntry& entry : encode_fleet(backup_.value().get_state())) {
     // The processes may have restarted since the backup.
     if (entry.has_put_disk()) entry.mutable_put_disk()->clear_incarnation();
     queue.add_entry(std::move(entry));
   }
-  for (const auto& [id, volume] : backup.volumes) {
+  queue_volumes(VolumeId{});
+}
+
+void BackupReceiver::queue_volumes(VolumeId last_queued_id) {
+  RecordQueue& queue = log_.get_queue();
+  const ClusterState& backup = backup_.value().get_state();
+  auto volume = backup.volumes.upper_bound(last_queued_id);
+  for (int count = 0; volume != backup.volumes.end(); ++count, ++volume) {
+    if (count == kVolumesPerSlice)
+      return queue.call_when_applied([this, last_queued_id] { queue_volumes(last_queued_id); });
+    last_queued_id = volume->first;
     proto::LogEntry entry;
-    *entry.mutable_put_volume() = encode_volume(backup, volume);
+    *entry.mutable_put_volume() = encode_volume(backup, volume->second);
     entry.mutable_put_volume()->set_is_unconfirmed(true);
     queue.add_entry(std::move(entry));
   }
@@ -114,6 +122,7 @@ void BackupReceiver::queue_state(const ClusterState& backup) {
   log_event(LogLevel::kWarning, "backup_restored", "volumes={} backup_term={} restored_term={}",
             backup.volumes.size(), backup.term, cluster.restored_term());
   queue.add_entry(std::move(entry));
+  queue.call_when_applied([this] { send_admin_result(connections_, sender_, request_id_, {}); });
 }
 
 }  // namespace buddy

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
 #include "control/admin/query_service.h"
 
@@ -24,14 +23,15 @@ class BackupReceiver {
  private:
   Result<> receive_chunk(ConnectionId connection, const proto::AdminRequest& request);
   void write_backup();
-  void queue_state(const ClusterState& backup);
+  // Queues the volumes above `last_queued_id` in slices, and then the cluster.
+  void queue_volumes(VolumeId last_queued_id);
 
   Runtime& runtime_;
   ReplicatedLog& log_;
   ConnectionTable& connections_;
   QueryService& queries_;
   ConnectionId sender_{};
-  std::string data_;
+  std::optional<SnapshotReader> reader_;
   // Set by the last chunk, whose request is answered once the backup has been written.
   std::optional<StateMachine> backup_;
   uint64_t request_id_ = 0;

@@ -9,10 +9,19 @@
 namespace buddy {
 namespace {
 
-// The table is one entry of a snapshot, and one reply.
+// The table is one reply, and every server gets its revocations.
 constexpr size_t kMaxTableBytes = 8 * kMiB;
+// A table that admits no further name still lets a key be replaced, and an unrecorded one revoked.
+constexpr size_t kMaxTableBytesForReuse = 10 * kMiB;
+constexpr size_t kMaxTableBytesForRevocation = 12 * kMiB;
 constexpr size_t kMaxPathBytes = 4096;
 constexpr size_t kMaxLoggedNameCount = 20;
+
+Result<> check_table_size(const KeyTable& table, size_t max_bytes, std::string_view remedy) {
+  if (table.encode_all().ByteSizeLong() <= max_bytes) return {};
+  return make_error(ErrorCode::kNoSpace, "the records of the keys exceed {} bytes: {}", max_bytes,
+                    remedy);
+}
 
 Result<proto::KeyRecord> plan_creation(LeaderContext& context, const proto::KeyRecord& requested) {
   const Principal principal = decode_principal(requested);
@@ -27,11 +36,11 @@ Result<proto::KeyRecord> plan_creation(LeaderContext& context, const proto::KeyR
                       "key '{0}' exists: choose another name, or run `buddy key revoke {0}` first",
                       principal.name);
   }
-  if (current == nullptr && context.state.keys.encode_all().ByteSizeLong() > kMaxTableBytes) {
-    return make_error(ErrorCode::kNoSpace,
-                      "the records of the keys exceed {} bytes: reuse a revoked key's name",
-                      kMaxTableBytes);
-  }
+  // Reusing a name adds a path to its record.
+  RETURN_IF_ERROR(
+      current == nullptr
+          ? check_table_size(context.state.keys, kMaxTableBytes, "reuse a revoked key's name")
+          : check_table_size(context.state.keys, kMaxTableBytesForReuse, "revoke unused keys"));
   proto::KeyRecord record = encode_principal(principal);
   record.set_path(requested.path());
   if (current != nullptr) record.set_revocation_epoch(to_integer(context.allocate_epoch()));
@@ -46,6 +55,10 @@ Result<proto::KeyRecord> plan_revocation(LeaderContext& context, const proto::Ke
                       "key '{}' cannot revoke itself: `buddy key rotate` invalidates all copies of "
                       "its file",
                       key_name);
+  }
+  if (context.state.keys.find_key(requested.name()) == nullptr) {
+    RETURN_IF_ERROR(check_table_size(context.state.keys, kMaxTableBytesForRevocation,
+                                     "invalidate the key with `buddy key rotate`"));
   }
   proto::KeyRecord record = encode_principal(decode_principal(requested));
   record.set_is_revoked(true);

@@ -57,7 +57,6 @@ bool SettingsFollower::handle_answer(const proto::CellReport&, const proto::Cell
             answer.settings().ShortDebugString());
   proto::LogEntry entry;
   *entry.mutable_change_settings() = answer.settings();
-  entry.DiscardUnknownFields();
   context_.queue.add_entry(std::move(entry));
   return true;
 }

@@ -1,7 +1,5 @@
 #include "control/log/record_queue.h"
 
-#include "control/log/durable_log.h"
-
 namespace buddy {
 namespace {
 
@@ -24,9 +22,47 @@ void RecordQueue::reset(uint64_t next_index) {
 }
 
 uint64_t RecordQueue::add_entry(proto::LogEntry entry) {
-  QueuedRecord& queued = get_record_with_space(entry.ByteSizeLong() + kEntryOverheadBytes);
-  *queued.record.add_entries() = std::move(entry);
+  entry.DiscardUnknownFields();
+  const size_t size_bytes = entry.ByteSizeLong();
+  if (size_bytes <= kMaxWholeEntryBytes) {
+    add_whole_entry(std::move(entry), size_bytes);
+  } else if (entry.merge_keys().keys_size() > 1) {
+    add_key_slices(std::move(entry));
+  } else {
+    add_fragments(entry);
+  }
   return next_index_ + records_.size() - 1;
+}
+
+void RecordQueue::add_whole_entry(proto::LogEntry entry, size_t size_bytes) {
+  *get_record_with_space(size_bytes + kEntryOverheadBytes).record.add_entries() = std::move(entry);
+}
+
+// Keys merge one by one, so they need no fragments, which version 7 lacks.
+void RecordQueue::add_key_slices(proto::LogEntry entry) {
+  google::protobuf::RepeatedPtrField<proto::KeyRecord> keys;
+  keys.Swap(entry.mutable_merge_keys()->mutable_keys());
+  for (proto::KeyRecord& key : keys) {
+    proto::LogEntry slice;
+    *slice.mutable_merge_keys()->add_keys() = std::move(key);
+    add_entry(std::move(slice));
+  }
+  add_entry(std::move(entry));
+}
+
+// Every fragment but the last fills a record, so the queue's last record never ends within an
+// entry.
+void RecordQueue::add_fragments(const proto::LogEntry& entry) {
+  const std::string bytes = entry.SerializeAsString();
+  for (size_t offset_bytes = 0; offset_bytes < bytes.size(); offset_bytes += kTargetRecordBytes) {
+    proto::LogEntry part;
+    proto::EntryFragment& fragment = *part.mutable_add_fragment();
+    fragment.set_offset_bytes(offset_bytes);
+    fragment.set_total_bytes(bytes.size());
+    fragment.set_data(bytes.substr(offset_bytes, kTargetRecordBytes));
+    const size_t size_bytes = part.ByteSizeLong();
+    add_whole_entry(std::move(part), size_bytes);
+  }
 }
 
 uint64_t RecordQueue::add_commit(VolumeId volume, Epoch epoch, const Disk& primary,

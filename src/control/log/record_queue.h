@@ -8,9 +8,13 @@
 #include <absl/container/btree_map.h>
 
 #include "control/control_log.pb.h"
+#include "control/log/durable_log.h"
 #include "control/state/cluster_state.h"
 
 namespace buddy {
+
+// Leaves space for a record's other fields. A larger entry is stored as several.
+inline constexpr size_t kMaxWholeEntryBytes = kMaxLogRecordBytes - kKiB;
 
 // The leader's changes that are not yet durable, packed in order into as few records as possible.
 // Its producers bound it: each volume and disk has only a few entries in flight.
@@ -29,7 +33,8 @@ class RecordQueue {
   // Discards everything. The next record will get `next_index` in the log.
   void reset(uint64_t next_index);
 
-  // Both return the log index of the record that holds the change.
+  // Both return the log index of the record that completes the change. An entry may have any size,
+  // and loses its unknown fields.
   uint64_t add_entry(proto::LogEntry entry);
   uint64_t add_commit(VolumeId volume, Epoch epoch, const Disk& primary, const Disk& buddy,
                       Sequence start_sequence);
@@ -47,6 +52,9 @@ class RecordQueue {
   QueuedRecord take_record();
 
  private:
+  void add_whole_entry(proto::LogEntry entry, size_t size_bytes);
+  void add_key_slices(proto::LogEntry entry);
+  void add_fragments(const proto::LogEntry& entry);
   QueuedRecord& get_record_with_space(size_t size_bytes);
 
   std::function<void()> on_added_;

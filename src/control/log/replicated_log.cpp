@@ -90,7 +90,7 @@ void ReplicatedLog::schedule_step_down(std::string_view reason) {
 
 void ReplicatedLog::take_snapshot(std::function<void(const std::string&)> callback) {
   if (callback) snapshot_callbacks_.push_back(std::move(callback));
-  if (snapshot_writer_) return;
+  if (snapshot_writer_ || machine_.has_partial_entry()) return;
   snapshot_writer_.emplace(get_state());
   machine_.set_volume_observer(
       [this](const Volume& volume) { snapshot_writer_->preserve_volume(volume); });
@@ -331,10 +331,17 @@ void ReplicatedLog::take_over(bool is_truncated) {
   } else if (state.cluster_id == 0 || is_discarded) {
     queued.record.add_entries()->mutable_clear_cluster();
   } else if (is_truncated || is_restored_term_too_low()) {
-    const proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_restore_cluster() =
-        make_restored_cluster(state, get_highest_known_term(), options_.cell_count,
-                              runtime_.generate_random());
+    proto::ClusterEntry cluster = make_restored_cluster(
+        state, get_highest_known_term(), options_.cell_count, runtime_.generate_random());
     term = cluster.restored_term() + 1;
+    // It takes effect with the takeover, so it cannot be stored as fragments.
+    proto::LogEntry& entry = *queued.record.add_entries();
+    if (cluster.ByteSizeLong() <= kMaxWholeEntryBytes) {
+      *entry.mutable_restore_cluster() = std::move(cluster);
+    } else {
+      cluster.clear_unrecorded_volume_ids();
+      *entry.mutable_repeat_restore() = std::move(cluster);
+    }
     queued.callbacks.emplace_back([&state, is_truncated] {
       log_event(LogLevel::kWarning, "log_restored", "volumes={} restored_term={} cause=\"{}\"",
                 state.volumes.size(), state.restored_term,
@@ -434,8 +441,12 @@ void ReplicatedLog::finish_append() {
   }
   const bool is_snapshot_due =
       state.log_index >= snapshot_index_ + options_.snapshot_interval_records ||
-      bytes_since_snapshot_ >= kSnapshotIntervalBytes;
-  if (is_snapshot_due && !is_storing_snapshot_ && state.cluster_id != 0) take_snapshot({});
+      bytes_since_snapshot_ >= kSnapshotIntervalBytes ||
+      machine_.get_incompatible_index() > snapshot_index_;
+  if ((is_snapshot_due && !is_storing_snapshot_ && state.cluster_id != 0) ||
+      !snapshot_callbacks_.empty()) {
+    take_snapshot({});
+  }
   if (append_) return;
   const Duration idle_delay = confirmation_time_ + kLivenessInterval - runtime_.get_time();
   timer_->start(queue_.get_record_count() > 0 ? 0s : std::max<Duration>(idle_delay, 0s));
@@ -468,12 +479,13 @@ void ReplicatedLog::write_snapshot_slice() {
   for (const auto& callback : std::exchange(snapshot_callbacks_, {})) callback(*data);
   if (std::exchange(is_storing_snapshot_, true)) return;
 
-  // After a failure, the next attempt follows a whole interval later.
-  snapshot_index_ = index;
+  // After a failure, the next attempt follows a whole interval later, unless version 7 awaits it.
+  const uint64_t previous_index = std::exchange(snapshot_index_, index);
   bytes_since_snapshot_ = 0;
-  log_->write_snapshot({index, std::move(*data)}, [this, index](const Result<>& result) {
+  log_->write_snapshot({index, std::move(*data)}, [=, this](const Result<>& result) {
     is_storing_snapshot_ = false;
     if (result) return;
+    if (machine_.get_incompatible_index() > previous_index) snapshot_index_ = previous_index;
     log_event(LogLevel::kWarning, "control_snapshot_failed", "index={} error=\"{}\"", index,
               result.error().message);
   });

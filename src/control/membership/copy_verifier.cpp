@@ -117,9 +117,10 @@ void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& repo
         return point.restored_term() < state.restored_term &&
                has_skipped_writes(point, decode_volume(view), disk.id, report.last_sequence());
       });
-  const bool is_skipped = (had_diverged || has_later_writes ||
-                           has_skipped_epoch(state, *volume, Epoch{view.epoch()})) &&
-                          !is_bug_seeded("missed_configuration_is_not_reported");
+  const bool is_skipped =
+      (had_diverged || has_later_writes || is_from_other_restore(*volume, view) ||
+       has_skipped_epoch(state, *volume, Epoch{view.epoch()})) &&
+      !is_bug_seeded("missed_configuration_is_not_reported");
   const bool has_limit = disk.watermark_limits.contains(id);
   const bool is_record_unproven = has_limit && volume->find_copy(disk.id) != nullptr &&
                                   restore_point.is_before_restore(Epoch{report.promise()});

@@ -6,6 +6,7 @@
 #include "control/cells/name_claims.h"
 #include "control/membership/cluster_version.h"
 #include "control/membership/last_copy_check.h"
+#include "control/placement/volume_creator.h"
 #include "control/restore/restore_guards.h"
 #include "control/state/snapshot.h"
 #include "rpc/validation.h"
@@ -85,6 +86,12 @@ bool may_have_unconfirmed_copies(const ClusterState& state, const Disk& disk) {
          });
 }
 
+// Such a disk may have returned since the backup, so its running process may serve volumes.
+bool is_lost_only_in_backup(const ClusterState& state, const Disk& disk) {
+  return state.is_restore_unconfirmed && disk.incarnation == 0 &&
+         disk.server->removal_term <= state.restored_term;
+}
+
 }  // namespace
 
 Registrar::Registrar(LeaderContext& context, ServerSessions& sessions, NameClaims* claims,
@@ -109,6 +116,11 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
     RETURN_IF_ERROR(validate_server(registration.description()));
     if (copy.heartbeat().disk() == 0 || copy.heartbeat().incarnation() == 0) {
       return make_error(ErrorCode::kInvalidArgument, "the disk or the incarnation is 0");
+    }
+    if (std::cmp_greater(registration.truncated_volumes_size(), kMaxVolumeCount)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the store has {} truncated copies, expected at most {}",
+                        registration.truncated_volumes_size(), kMaxVolumeCount);
     }
     if (is_foreign_cluster(state, registration)) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -226,7 +238,8 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
 
 Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::ServerMessage& message,
                                        const Disk& disk) {
-  if (!message.registration().is_first() && !disk.is_placeholder) {
+  if (!message.registration().is_first() && !disk.is_placeholder &&
+      !is_lost_only_in_backup(context_.state, disk)) {
     return make_error(ErrorCode::kFenced, "disk {:016x} is recorded as lost", disk.id);
   }
   RETURN_IF_ERROR(close_if_outdated(connection, disk));
@@ -375,7 +388,6 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   proto::DiskEntry& disk_entry = *entry.mutable_put_disk();
   disk_entry.set_disk(heartbeat.disk());
   *disk_entry.mutable_description() = description;
-  disk_entry.mutable_description()->DiscardUnknownFields();
   disk_entry.set_incarnation(heartbeat.incarnation());
   disk_entry.set_position(heartbeat.durable_position());
   disk_entry.set_start_epoch(is_first ? to_integer(context_.allocate_epoch())

@@ -15,7 +15,6 @@ namespace buddy {
 namespace {
 
 constexpr int kMaxVolumesPerRequest = 10'000;
-constexpr size_t kMaxVolumeCount = 2'000'000;
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kAbsenceTimeout = 3s;
@@ -88,7 +87,6 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     proto::VolumeEntry& volume_entry = *entry.mutable_put_volume();
     volume_entry.set_id(to_integer(id));
     *volume_entry.mutable_specification() = volume.specification;
-    volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
     if (volume.parent) *volume_entry.mutable_lineage()->mutable_parent() = *volume.parent;
     const auto& former_clients = context_.state.former_clients;
@@ -130,7 +128,6 @@ Result<> VolumeCreator::create_import(proto::Lineage lineage) {
   entry.mutable_put_volume()->set_id(to_integer(id));
   *entry.mutable_put_volume()->mutable_specification() = specification;
   *entry.mutable_put_volume()->mutable_lineage() = std::move(lineage);
-  entry.DiscardUnknownFields();
   record_volume(std::move(entry), volumes.front().pair);
   return {};
 }

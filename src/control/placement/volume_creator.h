@@ -12,6 +12,8 @@ namespace buddy {
 
 class NameClaims;
 
+inline constexpr size_t kMaxVolumeCount = 2'000'000;
+
 // Places and records new volumes, and moves those that cannot start on their planned disks.
 class VolumeCreator {
  public:

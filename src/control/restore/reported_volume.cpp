@@ -16,7 +16,31 @@ bool has_skipped_epoch(const proto::Lineage& lineage, Epoch committed_epoch) {
   });
 }
 
+const proto::RestorePoint& get_last_restore_point(const proto::Lineage& lineage) {
+  const auto& points = lineage.restore_points();
+  return points.empty() ? proto::RestorePoint::default_instance() : *points.rbegin();
+}
+
+bool have_rival_restores(const Volume& first, const Volume& second) {
+  const proto::RestorePoint& first_point = get_last_restore_point(first.get_lineage());
+  const proto::RestorePoint& second_point = get_last_restore_point(second.get_lineage());
+  const auto get_last_term = [](const Volume& volume) {
+    return get_term(std::max(volume.epoch, Epoch{volume.get_lineage().revision()}));
+  };
+  return first_point.restore_id() != 0 && second_point.restore_id() != 0 &&
+         first_point.restore_id() != second_point.restore_id() &&
+         std::min(get_last_term(first), get_last_term(second)) >
+             std::max(first_point.restored_term(), second_point.restored_term());
+}
+
 }  // namespace
+
+bool is_from_other_restore(const Volume& volume, const proto::VolumeView& view) {
+  const proto::RestorePoint& point = get_last_restore_point(view.lineage());
+  return point.restore_id() != 0 && view.epoch() > point.confirmed_epoch() &&
+         std::ranges::count(volume.get_lineage().restore_points(), point.restore_id(),
+                            &proto::RestorePoint::restore_id) == 0;
+}
 
 const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
                                                    const proto::Lineage& recorded) {
@@ -87,6 +111,28 @@ std::string ReportedVolume::get_name() const {
     }
   }
   return latest != nullptr ? latest->name : "";
+}
+
+Result<> ReportedVolume::check_one_history(const ClusterState& state, VolumeId id) const {
+  const Volume* recorded = state.volumes.find(id);
+  for (const auto& [disk, report] : reports_) {
+    if (!report.view) continue;
+    std::string rival;
+    if (recorded != nullptr && have_rival_restores(*report.view, *recorded)) rival = "its record";
+    for (const auto& [other_disk, other] : reports_) {
+      if (other.view && have_rival_restores(*report.view, *other.view))
+        rival = "the copy on " + describe_disk(state, other_disk);
+    }
+    if (rival.empty()) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the copy of volume '{}' on {} and {} continue from different restores, and "
+        "each may have acknowledged writes: repeat the restore with the stores of only "
+        "one, and read the others as in the runbook's \"Stores that a restore has "
+        "missed\"",
+        report.view->name, describe_disk(state, disk), rival);
+  }
+  return {};
 }
 
 Volume ReportedVolume::merge_views(Volume volume) const {
@@ -210,8 +256,9 @@ std::vector<proto::RestorePoint> ReportedVolume::list_restore_points(const Volum
   return points;
 }
 
-void ReportedVolume::add_restore_points(const Volume& volume, uint64_t restored_term,
+void ReportedVolume::add_restore_points(const ClusterState& state, const Volume& volume,
                                         proto::Lineage& lineage) const {
+  const uint64_t restored_term = state.restored_term;
   std::vector<proto::RestorePoint> points = list_restore_points(volume);
   // The new point skips all that these have.
   std::erase_if(points, [&](const proto::RestorePoint& point) {
@@ -219,6 +266,7 @@ void ReportedVolume::add_restore_points(const Volume& volume, uint64_t restored_
   });
   proto::RestorePoint& point = points.emplace_back();
   RestorePoint{volume.epoch, restored_term}.encode(point);
+  point.set_restore_id(state.restore_id);
   // A restart ends the epoch, so no write is acknowledged after the reports.
   bool has_epoch_ended = false;
   Sequence last_sequence = 0;

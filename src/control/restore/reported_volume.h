@@ -53,11 +53,16 @@ class ReportedVolume {
   // the non-member `disk`.
   static bool verify_copy(Volume volume, DiskId disk, const proto::CopyReport& report);
 
+  // Fails if two views, or a view and the restored record, continue from two restores that have
+  // used the same terms. Their epochs then have no order, and equal ones name different
+  // configurations.
+  Result<> check_one_history(const ClusterState& state, VolumeId id) const;
+
   // The remaining methods take the result of merge_views.
 
-  // Records in `lineage` that the restore of `restored_term` continues from volume.epoch, and what
+  // Records in `lineage` that the restore of `state` continues from volume.epoch, and what
   // the restores before it have skipped.
-  void add_restore_points(const Volume& volume, uint64_t restored_term,
+  void add_restore_points(const ClusterState& state, const Volume& volume,
                           proto::Lineage& lineage) const;
   // Adds to the restored `lineage` a rollback that only a member's log names, so that its snapshot
   // cannot be deleted.
@@ -145,6 +150,9 @@ const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
                                                    const proto::Lineage& recorded);
 // Whether a restore has continued the confirmed `volume` without `committed_epoch`.
 bool has_skipped_epoch(const ClusterState& state, const Volume& volume, Epoch committed_epoch);
+// Whether `view` has a configuration of a restore that the confirmed `volume` does not descend
+// from.
+bool is_from_other_restore(const Volume& volume, const proto::VolumeView& view);
 // Whether the restore of `point` has continued from a shorter log than that of the copy on `disk`,
 // which has the stored `view` and ends at `last_sequence`.
 bool has_skipped_writes(const proto::RestorePoint& point, const Volume& view, DiskId disk,

@@ -21,6 +21,7 @@ proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t hi
   proto::ClusterEntry cluster = encode_cluster(state);
   cluster.set_restored_term(std::max({state.term, state.restored_term, highest_term}) +
                             kTermMargin);
+  if (state.cluster_version >= kVersion8) cluster.set_restore_id(random_value | 1);
   cluster.set_is_restore_unconfirmed(true);
   cluster.clear_confirmed_name_ids();
   const CellId cell = state.get_cell();

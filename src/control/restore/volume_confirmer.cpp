@@ -77,6 +77,7 @@ Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request,
 Result<> VolumeConfirmer::check_old_members_retired() const {
   for (const auto& [id, reports] : reports_) {
     if (!needs_confirmation(id)) continue;
+    RETURN_IF_ERROR(reports.check_one_history(context_.state, id));
     const Volume volume = get_latest_volume(id);
     for (const DiskId member : {volume.primary, volume.buddy}) {
       if (!reports.is_member_old(volume, member) || context_.get_disk(member).is_lost) continue;
@@ -152,6 +153,7 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   }
   const ClusterState& state = context_.state;
   const ReportedVolume& reports = reports_.at(volume.id);
+  RETURN_IF_ERROR(reports.check_one_history(state, volume.id));
   const bool is_inferred =
       awaited_disk_ == nullptr && reports.apply_proposed_successor(state, volume);
   const std::vector<DiskId> longer_logs =
@@ -221,7 +223,7 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   proto::Lineage lineage = make_restored_lineage(volume.get_lineage(), context_.allocate_epoch(),
                                                  reports.get_last_snapshot_sequence());
   reports.add_running_rollback(volume, lineage);
-  reports.add_restore_points(volume, state.restored_term, lineage);
+  reports.add_restore_points(state, volume, lineage);
   volume.lineage = std::make_shared<const proto::Lineage>(std::move(lineage));
   if (!record_volume(volume)) {
     return make_error(ErrorCode::kUnavailable, "a change of its name is in flight");
@@ -356,10 +358,12 @@ void VolumeConfirmer::review_volumes() {
   awaited_disk_ = query_missing_reports();
   // First, so that no volume is confirmed with a disk that another volume shows to be old.
   if (awaited_disk_ == nullptr) {
-    for (const auto& [id, reports] : reports_) retire_old_members(get_latest_volume(id));
+    for (const auto& [id, reports] : reports_) {
+      if (reports.check_one_history(context_.state, id)) retire_old_members(get_latest_volume(id));
+    }
   }
   for (const auto& [id, reports] : reports_) {
-    if (context_.has_pending_change(id)) continue;
+    if (context_.has_pending_change(id) || !reports.check_one_history(context_.state, id)) continue;
     const Volume volume = get_latest_volume(id);
     if (!try_confirmation(volume, /*is_forced=*/false)) record_unconfirmed_volume(volume);
   }

@@ -237,6 +237,9 @@ struct ClusterState {
   std::map<uint64_t, TermRecord> recent_terms;
   // Positions in terms through this one belong to the history before a restore.
   uint64_t restored_term = 0;
+  // Random, because two restores that know nothing of each other have the same restored_term. It is
+  // 0 without a restore, and for one before kVersion8.
+  uint64_t restore_id = 0;
   // The volume identifiers that the history before a restore may have assigned after its backup.
   SequenceRanges unrecorded_volume_ids;
   // A server that the backup lacks, or that has not reported, may hold a later configuration or a

@@ -4,6 +4,7 @@
 
 #include "common/buffer.h"
 #include "common/checksum.h"
+#include "common/units.h"
 #include "control/state/damage_entries.h"
 #include "rpc/range_codec.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr int kVolumesPerSlice = 1000;
 constexpr int kNamesPerSlice = 5000;
+constexpr size_t kSliceBytes = kMiB;
 
 void append_record(std::string& data, const std::string& record) {
   const SnapshotRecordHeader header{.size_bytes = static_cast<uint32_t>(record.size()),
@@ -114,6 +116,7 @@ proto::ClusterEntry encode_cluster(const ClusterState& state) {
   *entry.mutable_settings() = state.settings;
   entry.set_last_volume_id(to_integer(state.last_volume_id));
   entry.set_restored_term(state.restored_term);
+  entry.set_restore_id(state.restore_id);
   entry.set_is_restore_unconfirmed(state.is_restore_unconfirmed);
   encode_ranges(state.confirmed_name_ids, *entry.mutable_confirmed_name_ids());
   encode_ranges(state.unrecorded_volume_ids, *entry.mutable_unrecorded_volume_ids());
@@ -204,7 +207,15 @@ SnapshotWriter::SnapshotWriter(const ClusterState& state)
       unrecorded_ids_(state.unrecorded_volume_ids) {
   *record_.add_entries()->mutable_put_history() = encode_history(state);
   *record_.add_entries()->mutable_put_cluster() = encode_cluster(state);
-  for (proto::LogEntry& entry : encode_fleet(state)) *record_.add_entries() = std::move(entry);
+  // Together, the entries may exceed the largest protobuf message.
+  size_t record_bytes = 0;
+  for (proto::LogEntry& entry : encode_fleet(state)) {
+    record_bytes += entry.ByteSizeLong();
+    *record_.add_entries() = std::move(entry);
+    if (record_bytes < kSliceBytes) continue;
+    flush_record();
+    record_bytes = 0;
+  }
   flush_record();
 }
 
@@ -256,25 +267,43 @@ void SnapshotWriter::flush_record() {
   record_.Clear();
 }
 
-Result<StateMachine> load_snapshot(std::string_view data, ClusterVersion newest_version) {
-  StateMachine machine(newest_version);
+Result<> SnapshotReader::add_bytes(std::string_view data) {
+  received_bytes_ += data.size();
+  partial_record_ += data;
+  ByteSpan bytes = std::as_bytes(std::span(partial_record_));
   proto::LogRecord record;
-  ByteSpan bytes = std::as_bytes(std::span(data));
-  while (true) {
-    const size_t offset_bytes = data.size() - bytes.size();
-    SnapshotRecordHeader header;
-    if (!consume_struct(bytes, header) || header.magic != SnapshotRecordHeader{}.magic ||
-        header.size_bytes > bytes.size() ||
-        header.checksum != compute_checksum(bytes.first(header.size_bytes)) ||
+  for (SnapshotRecordHeader header; !has_ended_ && consume_struct(bytes, header);) {
+    if (header.magic != SnapshotRecordHeader{}.magic) return make_damage_error();
+    if (header.size_bytes > bytes.size()) break;
+    if (header.checksum != compute_checksum(bytes.first(header.size_bytes)) ||
         !record.ParseFromArray(bytes.data(), static_cast<int>(header.size_bytes))) {
-      return make_error(ErrorCode::kDamaged,
-                        "the snapshot is damaged or truncated at byte {} of {}", offset_bytes,
-                        data.size());
+      return make_damage_error();
     }
-    if (header.size_bytes == 0) return machine;
-    RETURN_IF_ERROR(machine.apply_snapshot_record(record));
+    has_ended_ = header.size_bytes == 0;
+    if (!has_ended_) RETURN_IF_ERROR(machine_.apply_snapshot_record(record));
     bytes = bytes.subspan(header.size_bytes);
+    applied_bytes_ += sizeof(header) + header.size_bytes;
   }
+  const size_t unapplied_bytes = has_ended_ ? 0 : received_bytes_ - applied_bytes_;
+  partial_record_.erase(0, partial_record_.size() - unapplied_bytes);
+  return {};
+}
+
+Result<StateMachine> SnapshotReader::finish() {
+  if (!has_ended_ || machine_.has_partial_entry()) return make_damage_error();
+  return std::move(machine_);
+}
+
+tl::unexpected<Error> SnapshotReader::make_damage_error() const {
+  return make_error(ErrorCode::kDamaged, "the snapshot is damaged or truncated at byte {} of {}",
+                    applied_bytes_, total_bytes_);
+}
+
+Result<StateMachine> load_snapshot(std::string_view data, ClusterVersion newest_version) {
+  SnapshotReader reader(data.size(), newest_version);
+  for (size_t offset_bytes = 0; offset_bytes < data.size(); offset_bytes += kSliceBytes)
+    RETURN_IF_ERROR(reader.add_bytes(data.substr(offset_bytes, kSliceBytes)));
+  return reader.finish();
 }
 
 }  // namespace buddy

@@ -54,6 +54,30 @@ class SnapshotWriter {
   std::string data_;
 };
 
+// Decodes a snapshot that arrives in parts of any size. After an error it is unusable.
+class SnapshotReader {
+ public:
+  SnapshotReader(uint64_t total_bytes, ClusterVersion newest_version)
+      : total_bytes_(total_bytes), machine_(newest_version) {}
+
+  // Applies the records that `data` completes.
+  Result<> add_bytes(std::string_view data);
+  uint64_t get_received_bytes() const { return received_bytes_; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
+  // Fails if the end of the series is missing.
+  Result<StateMachine> finish();
+
+ private:
+  tl::unexpected<Error> make_damage_error() const;
+
+  const uint64_t total_bytes_;
+  StateMachine machine_;
+  uint64_t received_bytes_ = 0;
+  uint64_t applied_bytes_ = 0;
+  std::string partial_record_;
+  bool has_ended_ = false;
+};
+
 Result<StateMachine> load_snapshot(std::string_view data,
                                    ClusterVersion newest_version = kTestVersion);
 

@@ -119,6 +119,7 @@ Result<StateChanges> StateMachine::apply_record(const proto::LogRecord& record) 
   }
   ++state_.log_index;
   if (record.has_takeover()) {
+    partial_entry_.clear();
     state_.term = record.term();
     state_.leader_name = record.takeover().leader_name();
     auto& terms = state_.recent_terms;
@@ -157,6 +158,8 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
   switch (entry.change_case()) {
     case Entry::kCommit:
       return apply_commits(entry.commit());
+    case Entry::kAddFragment:
+      return add_fragment(entry.add_fragment());
     case Entry::kAddCoverage:
       return apply_copy_change(entry.change_case(), entry.add_coverage());
     case Entry::kReleaseCopy:
@@ -285,6 +288,9 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kRestoreCluster:
       restore_cluster(entry.restore_cluster());
       break;
+    case Entry::kRepeatRestore:
+      repeat_restore(entry.repeat_restore());
+      break;
     case Entry::kPutHistory:
       put_history(entry.put_history());
       break;
@@ -304,6 +310,26 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
                         state_.log_index);
   }
   return {};
+}
+
+Result<> StateMachine::add_fragment(const proto::EntryFragment& fragment) {
+  record_version8_entry();
+  const bool is_next = fragment.offset_bytes() == partial_entry_.size();
+  partial_entry_ += fragment.data();
+  if (is_next && partial_entry_.size() < fragment.total_bytes()) return {};
+  proto::LogEntry entry;
+  if (!is_next || !entry.ParseFromString(std::exchange(partial_entry_, {})) ||
+      entry.has_add_fragment()) {
+    return make_error(ErrorCode::kDamaged, "record {} has an invalid fragment at offset {} of {}",
+                      state_.log_index, fragment.offset_bytes(), fragment.total_bytes());
+  }
+  RETURN_IF_ERROR(apply_entry(entry));
+  if (entry.request().id() != 0) add_recent_request(state_, entry.request());
+  return {};
+}
+
+void StateMachine::record_version8_entry() {
+  if (state_.cluster_version < kVersion8) incompatible_index_ = state_.log_index;
 }
 
 Result<> StateMachine::apply_commits(const proto::CommitBatch& batch) {
@@ -646,6 +672,7 @@ void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
   state_.settings.MergeFrom(entry.settings());
   state_.last_volume_id = std::max(state_.last_volume_id, VolumeId{entry.last_volume_id()});
   state_.restored_term = entry.restored_term();
+  state_.restore_id = entry.restore_id();
   state_.is_restore_unconfirmed = entry.is_restore_unconfirmed();
   state_.confirmed_name_ids = decode_ranges(entry.confirmed_name_ids());
   state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
@@ -666,6 +693,14 @@ void StateMachine::restore_cluster(const proto::ClusterEntry& entry) {
   // A restore drops pending snapshots, so a duplicate request must not report their success.
   std::erase_if(state_.recent_requests,
                 [](const proto::RecordedRequest& request) { return request.ticket_number() != 0; });
+}
+
+void StateMachine::repeat_restore(const proto::ClusterEntry& entry) {
+  record_version8_entry();
+  SequenceRanges ids = std::move(state_.unrecorded_volume_ids);
+  ids.add({to_integer(state_.last_volume_id), entry.last_volume_id()});
+  restore_cluster(entry);
+  state_.unrecorded_volume_ids = std::move(ids);
 }
 
 void StateMachine::put_former_clients(const proto::FormerClientsEntry& entry) {

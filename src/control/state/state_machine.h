@@ -54,6 +54,13 @@ class StateMachine {
   // Applies one record of a snapshot.
   Result<> apply_snapshot_record(const proto::LogRecord& record);
 
+  // Whether the last record has ended between the fragments of an entry. No snapshot may begin
+  // then.
+  bool has_partial_entry() const { return !partial_entry_.empty(); }
+  // The last record that has an entry of kVersion8 in an earlier cluster version, or 0. Only an
+  // entry that exceeds a record causes one, and the previous release needs a snapshot to pass it.
+  uint64_t get_incompatible_index() const { return incompatible_index_; }
+
   // `observer`, which may be empty, runs before any existing volume is modified.
   void set_volume_observer(std::function<void(const Volume&)> observer) {
     volume_observer_ = std::move(observer);
@@ -62,6 +69,8 @@ class StateMachine {
  private:
   Result<> apply_entries(const proto::LogRecord& record);
   Result<> apply_entry(const proto::LogEntry& entry);
+  Result<> add_fragment(const proto::EntryFragment& fragment);
+  void record_version8_entry();
   Result<> apply_commits(const proto::CommitBatch& batch);
   Result<> apply_copy_change(proto::LogEntry::ChangeCase kind, const proto::CopyChange& change);
   Result<> put_volume(const proto::VolumeEntry& entry);
@@ -80,6 +89,7 @@ class StateMachine {
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
   void restore_cluster(const proto::ClusterEntry& entry);
+  void repeat_restore(const proto::ClusterEntry& entry);
   void put_former_clients(const proto::FormerClientsEntry& entry);
   void confirm_names(const proto::NameConfirmation& confirmation);
   void put_history(const proto::HistoryEntry& entry);
@@ -103,6 +113,8 @@ class StateMachine {
   ClusterVersion newest_version_ = kTestVersion;
   ClusterState state_;
   StateChanges changes_;
+  std::string partial_entry_;
+  uint64_t incompatible_index_ = 0;
   std::function<void(const Volume&)> volume_observer_;
 };
 

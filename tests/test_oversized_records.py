@@ -2,13 +2,15 @@
 
 import contextlib
 import os
+import struct
 import time
 
 from background_commands import start_command, wait_for_exit
 from control_plane import bootstrap_etcd, destroy_control_plane, list_names
-from harness import KIB, wait_until
-from known_bugs import check_known_bug, expensive, known_bug
-from native_client import LeaderChannel, create_key_file, encode_field, encode_fixed64
+from etcd_members import CONTROLLERS, MEMBERS, find_etcd_leader
+from harness import KIB, MIB, wait_until
+from known_bugs import expensive
+from native_client import XXHASH, LeaderChannel, create_key_file, encode_field, encode_fixed64
 
 BLOCK_BYTES = 4 * KIB
 
@@ -31,7 +33,6 @@ def wait_for_exit_or_abort(cluster, command):
                "the command ends, or a controller aborts", 180)
 
 
-@known_bug("the restore logs all keys as one record")
 def test_backup_with_many_keys_is_restored(create_cluster, scratch_directory):
     cluster = create_cluster("--servers", 2)
     create_keys_with_long_paths(cluster, scratch_directory)
@@ -41,13 +42,11 @@ def test_backup_with_many_keys_is_restored(create_cluster, scratch_directory):
     cluster.start(*list_names(cluster, "controller", None), "--flag", "restore")
     with start_command(cluster, "control", "restore", scratch_directory / "backup") as restore:
         wait_for_exit_or_abort(cluster, restore)
-        with check_known_bug():
-            assert list_failed_checks(cluster) == []
+        assert list_failed_checks(cluster) == []
         assert restore.returncode == 0, restore.stdout.read()
 
 
 @expensive
-@known_bug("a new cell logs all revocations as one record")
 def test_cell_is_added_after_many_revocations(create_cluster):
     cluster = create_cluster("--servers", 3)
     servers = cluster.get_processes("server")
@@ -59,12 +58,10 @@ def test_cell_is_added_after_many_revocations(create_cluster):
                        "--servers", 6) as addition:
         wait_for_exit_or_abort(cluster, addition)
         time.sleep(3)  # The cells exchange their revocations in the background.
-        with check_known_bug():
-            assert list_failed_checks(cluster) == []
+        assert list_failed_checks(cluster) == []
         assert addition.returncode == 0, addition.stdout.read()
 
 
-@known_bug("the leader logs the unknown fields of a snapshot's group")
 def test_snapshot_request_with_a_large_unknown_field_aborts_no_controller(create_cluster):
     cluster = create_cluster("--servers", 2)
     key_path = create_key_file(cluster, "nova", "orchestrator")
@@ -80,12 +77,10 @@ def test_snapshot_request_with_a_large_unknown_field_aborts_no_controller(create
         return list_failed_checks(cluster)
 
     wait_until(send_request, "the leader answers or aborts")
-    with check_known_bug():
-        assert list_failed_checks(cluster) == []
+    assert list_failed_checks(cluster) == []
 
 
 @expensive
-@known_bug("the leader logs all truncated copies of a disk as one record")
 def test_dense_server_registers_after_damage_to_its_last_batch(create_cluster):
     cluster = create_cluster("--cells", 2, "--servers", 6)
     server, _, drained_server = list_names(cluster, "server", 1)
@@ -108,6 +103,51 @@ def test_dense_server_registers_after_damage_to_its_last_batch(create_cluster):
 
     wait_until(lambda: list_failed_checks(cluster) or is_healthy(),
                "the volumes heal, or a controller aborts", 300)
-    with check_known_bug():
-        assert list_failed_checks(cluster) == []
+    assert list_failed_checks(cluster) == []
     assert handle.pread(BLOCK_BYTES, 0) == block
+
+
+def encode_backup_record(record):
+    checksum = XXHASH.XXH3_64bits(record, len(record))
+    return struct.pack("<4sIQ", b"BDSN", len(record), checksum) + record
+
+
+def add_volumes_to_backup(path, count):
+    """Each has the longest name and labels, and its copies on the first two disks."""
+    content = path.read_bytes()
+    end = encode_backup_record(b"")
+    label = encode_field(220, "key=".ljust(512, "v"))
+    with path.open("wb") as file:
+        file.write(content.removesuffix(end))
+        for first in range(1, count + 1, 1000):
+            entries = []
+            for number in range(first, first + 1000):
+                name = encode_field(1, f"disk-{number}-".ljust(128, "d"))
+                volume = (encode_field(1, number) + encode_field(6, 1)
+                          + encode_field(2, name + encode_field(2, 512) + label))
+                entries.append(encode_field(5, encode_field(5, volume)))
+            file.write(encode_backup_record(encode_field(1, 1) + b"".join(entries)))
+        file.write(end)
+
+
+@expensive
+def test_backup_of_over_a_gibibyte_is_restored(create_cluster, scratch_directory):
+    volume_count = 1_700_000
+    cluster = create_cluster("--servers", 2)
+    backup = scratch_directory / "backup"
+    cluster.run("control", "backup", backup)
+    add_volumes_to_backup(backup, volume_count)
+    assert backup.stat().st_size > 1024 * MIB
+    cluster.kill(*cluster.get_processes("server"))
+    destroy_control_plane(cluster)
+    bootstrap_etcd(cluster)
+    # One control host needs a third of the memory and the disk space.
+    survivor = find_etcd_leader(cluster)
+    cluster.kill(*MEMBERS)
+    cluster.start(survivor, "--flag", "sole-survivor")
+    cluster.start(CONTROLLERS[0], "--flag", "restore")
+    with start_command(cluster, "control", "restore", backup) as restore:
+        assert wait_for_exit(restore, 900) == 0, restore.stdout.read()
+    last_name = f"disk-{volume_count}-".ljust(128, "d")
+    wait_until(lambda: cluster.run("volume", "show", last_name, check=False).returncode == 0,
+               "the leader has the last volume", 300)
