@@ -1,6 +1,7 @@
 // Clones whose parent the control log does not name correctly.
 
 #include "admin/snapshot_requests.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/new_client.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -156,6 +157,20 @@ TEST_F(FormerCloneTest, OldDiskThatAnEarlierReleaseAcceptedReceivesTheParentsBlo
   ASSERT_TRUE(cluster->run_until([&] { return has_stored_copied_parent(member, volume); }));
   EXPECT_TRUE(has_parent_data(member));
   EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
+}
+
+TEST_F(FormerCloneTest, OldDiskThatAnEarlierReleaseAcceptedReturnsNoZerosBeforeTheExchange) {
+  replace_fill_progress(get_primary());
+  const SimulatedDisk::Snapshot old_disk = copy_parent();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  remove_copied_parent_flags();
+  const SimulatedServer& member = start_unrevealed_old_disk(old_disk);
+  if (&get_primary() != &member) cluster->crash_server(get_primary());
+  const auto data = read_as_new_client(*cluster, "clone", 0);
+  const bool has_zeros =
+      data && *data && std::ranges::count((*data)->span(), std::byte{}) == kBlockBytes;
+  cluster.reset();  // Its checkers report the same failure.
+  check_known_failure(!has_zeros, "reads do not wait for the exchange of the parent's blocks");
 }
 
 TEST_F(FormerCloneTest, OnlyAVolumeOfAnEarlierReleaseExchangesParentBlocks) {

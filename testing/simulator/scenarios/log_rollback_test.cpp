@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/new_client.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -15,14 +16,23 @@ class LogRollbackTest : public ScenarioTest {
   // Only the first controller, which then loses power, and the servers see the log's last 3 s, in
   // which `volume` is resized. The other controllers start on the log without those.
   void roll_back_log(const std::function<void()>& before_rollback) {
+    roll_back_changes([&] { resize_volume(3s); }, before_rollback);
+  }
+
+  void resize_volume(Duration settling_time) {
+    ASSERT_TRUE(cluster->execute_request(make_resize_request(get_name(), 2 * kGiB)));
+    cluster->run_for(settling_time);
+  }
+
+  void roll_back_changes(const std::function<void()>& make_changes,
+                         const std::function<void()>& before_rollback) {
     auto& controllers = cluster->get_controllers();
     ASSERT_TRUE(controllers[0].is_leader());
     controllers[1].kill();
     controllers[2].kill();
     cluster->run_for(1s);
     const SimulatedLog::State old_state = cluster->get_log().get_state();
-    ASSERT_TRUE(cluster->execute_request(make_resize_request(get_name(), 2 * kGiB)));
-    cluster->run_for(3s);
+    make_changes();
     controllers[0].lose_power();
     before_rollback();
     cluster->run_for(2s);
@@ -85,6 +95,48 @@ TEST_F(LogRollbackTest, IdleServersRevealTheRollback) {
     isolate_from_controllers(*old_buddy);
   });
   EXPECT_FALSE(has_leader());
+}
+
+TEST_F(LogRollbackTest, CommandThatNoIdleServerHasSeenIsNotAnsweredAsUndone) {
+  start_cluster();
+  roll_back_changes(
+      [&] {
+        for (SimulatedServer& server : cluster->get_servers()) {
+          if (!is_member(server)) isolate_from_controllers(server);
+        }
+        resize_volume(0s);
+      },
+      [&] {
+        get_network().heal_partitions();
+        cluster->crash_server(*old_primary);
+        cluster->crash_server(*old_buddy);
+      });
+  const auto reply = show_volume();
+  check_known_failure(!reply || reply->volume().size_bytes() == 2 * kGiB,
+                      "a command is acknowledged before half of the disks know its position");
+}
+
+TEST_F(LogRollbackTest, ReplacedMemberIsNotPromotedWhileEveryWitnessIsDown) {
+  start_cluster();
+  SimulatedServer& spare = *std::ranges::find_if(
+      cluster->get_servers(), [&](const SimulatedServer& server) { return !is_member(server); });
+  SimulatedServer* new_buddy = nullptr;
+  roll_back_changes(
+      [&] {
+        cluster->isolate_process(spare);
+        new_buddy = &replace_buddy();
+      },
+      [&] {
+        get_client().lose_power();
+        cluster->crash_server(*old_primary);
+        cluster->crash_server(*new_buddy);
+        get_network().heal_partitions();
+      });
+  expect_no_violation();
+  static_cast<void>(read_as_new_client(*cluster, get_name(), 3));
+  const bool has_one_primary = cluster->get_verdict().has_value();
+  cluster.reset();
+  check_known_failure(has_one_primary, "a failover does not wait for the witnesses of the log");
 }
 
 TEST_F(LogRollbackTest, HalfOfTheDisksVerifyTheLogWithoutOneController) {
