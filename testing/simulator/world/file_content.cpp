@@ -100,6 +100,8 @@ void FileContent::sync_through(uint64_t change_count) {
 }
 
 void FileContent::lose_unsynced_changes(Random& random) {
+  // A file that is only created draws no number, so it changes no seed's schedule.
+  if (get_size_bytes() == 0 && overwritten_blocks_.empty()) return;
   // Uniform choices would almost never keep or lose a long write whole, so the rates vary.
   constexpr std::array kProbabilities = {0.0, 0.05, 0.5, 0.95, 1.0};
   const double loss_probability = random.select_element(kProbabilities);
