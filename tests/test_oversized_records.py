@@ -6,13 +6,17 @@ import struct
 import time
 
 from background_commands import start_command, wait_for_exit
-from control_plane import bootstrap_etcd, destroy_control_plane, list_names
-from etcd_members import CONTROLLERS, MEMBERS, find_etcd_leader
-from harness import KIB, MIB, wait_until
+from control_plane import bootstrap_etcd, destroy_control_plane, has_finding, list_names
+from etcd_members import CONTROLLERS, MEMBERS, call_member, encode_key, find_etcd_leader
+from harness import KIB, MIB, Cluster, wait_until
 from known_bugs import expensive
-from native_client import XXHASH, LeaderChannel, create_key_file, encode_field, encode_fixed64
+from native_client import (XXHASH, LeaderChannel, create_key_file, encode_field, encode_fixed64,
+                           encode_varint)
+from upgrades import PREVIOUS_BUDDY
 
 BLOCK_BYTES = 4 * KIB
+SNAPSHOT_RANGE = {"key": encode_key("buddy/v1/snapshots/"),
+                  "range_end": encode_key("buddy/v1/snapshots0")}
 
 
 def list_failed_checks(cluster):
@@ -151,3 +155,31 @@ def test_backup_of_over_a_gibibyte_is_restored(create_cluster, scratch_directory
     last_name = f"disk-{volume_count}-".ljust(128, "d")
     wait_until(lambda: cluster.run("volume", "show", last_name, check=False).returncode == 0,
                "the leader has the last volume", 300)
+
+
+def test_previous_release_continues_after_an_entry_that_it_could_not_log(create_cluster,
+                                                                         scratch_directory):
+    previous = create_cluster("--servers", 2, executable=PREVIOUS_BUDDY)
+    upgraded = Cluster(previous.directory)
+    backup = scratch_directory / "backup"
+    create_keys_with_long_paths(previous, scratch_directory)
+    previous.run("control", "backup", backup)
+    truncated_volumes = b"".join(encode_varint(2**56 + number) for number in range(100_000))
+    disk = (encode_fixed64(1, 7) + encode_field(2, encode_field(1, "dense") + encode_field(4, "z"))
+            + encode_field(14, truncated_volumes))
+    end = encode_backup_record(b"")
+    record = encode_backup_record(encode_field(1, 1) + encode_field(5, encode_field(8, disk)))
+    backup.write_bytes(backup.read_bytes().removesuffix(end) + record + end)
+    destroy_control_plane(previous)
+    bootstrap_etcd(previous)
+    upgraded.start(CONTROLLERS[0], "--flag", "restore")
+    upgraded.run("control", "restore", backup)
+    wait_until(lambda: call_member(previous, MEMBERS[0], "kv/range", **SNAPSHOT_RANGE).get("kvs"),
+               "the leader has stored a snapshot")
+
+    upgraded.kill(CONTROLLERS[0])
+    previous.start(*CONTROLLERS)
+    wait_until(lambda: has_finding(previous, "restore_unconfirmed"), "the previous release leads")
+    assert "dense" in previous.get_servers()
+    assert "key-149" in previous.run("key", "list").stdout
+    assert list_failed_checks(previous) == []

@@ -38,3 +38,17 @@ The test without servers now passes. `LogVerifier` holds commands and names, and
 
 **Cost.** With a controller and more than half of the disks absent, opens and commands wait. With half or fewer, they wait only for the
 registrations that follow any takeover. docs/limits.md has what remains, with the proof.
+
+## The proof checked again
+
+The model that reopened the accepted losses found two gaps in the proof. Its second history also lacks every server that has seen the record, so it
+shows only that a fix contradicts the stall bound. It needs no more than one zone's outage only if the servers are in two zones. And it says
+nothing about commands, which the stall bound does not cover. The manual now says both, and the rest is a known issue.
+
+**Failed attempt.** Commands, names and failovers waited for every controller or for more than half of the disks. Both expected failures of
+`LogRollbackTest` then passed. But `UnverifiedLogServesFailoversAndTrustsTheOperator` and `HalfOfTheDisksVerifyTheLogWithoutOneController` failed: the
+outage of a zone with a controller and most disks stops every failover. It is also incomplete, because among more servers a majority can lack the
+record. It was undone.
+
+**Not tried.** The complete form also holds each commit and each command until a majority of the servers has stored its position, and counts zones
+instead of disks. It could apply only to clusters with servers in three zones.

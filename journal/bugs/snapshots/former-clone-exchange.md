@@ -19,3 +19,8 @@ lineage, or whose `start_sequence` is 0, was never an independent clone. New lin
 its fill has ended, and loses them if its partner is lost before that.
 
 **Tests.** `FormerCloneTest.OldDisk*` and `OnlyAVolumeOfAnEarlierReleaseExchangesParentBlocks`.
+
+**Failed attempt at that cost.** Opening such a volume waited until its exchange had ended.
+`OldDiskThatAnEarlierReleaseAcceptedReturnsNoZerosBeforeTheExchange` then passed. But the exchange needs both members, so an intact volume stayed
+closed while one was absent: `IntactCloneFailsOverBeforeTheExchange` and both `IntactMember*` tests failed. It was undone. Letting the primary delay
+only the reads of unwritten blocks, and only while its partner is present, was not tried. It would still return zeros after a failover.

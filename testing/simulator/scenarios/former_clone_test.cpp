@@ -173,6 +173,16 @@ TEST_F(FormerCloneTest, OldDiskThatAnEarlierReleaseAcceptedReturnsNoZerosBeforeT
   check_known_failure(!has_zeros, "reads do not wait for the exchange of the parent's blocks");
 }
 
+TEST_F(FormerCloneTest, IntactCloneFailsOverBeforeTheExchange) {
+  copy_parent();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  remove_copied_parent_flags();
+  cluster->crash_server(get_primary());
+  const auto data = read_as_new_client(*cluster, "clone", 0);
+  ASSERT_TRUE(data && *data);
+  EXPECT_NE(std::ranges::count((*data)->span(), std::byte{}), kBlockBytes);
+}
+
 TEST_F(FormerCloneTest, OnlyAVolumeOfAnEarlierReleaseExchangesParentBlocks) {
   const VolumeId parent = cluster->get_state().volume_ids.at("volume-1");
   copy_parent();
