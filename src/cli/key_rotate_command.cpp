@@ -25,6 +25,7 @@
 #include "command_line/output.h"
 #include "common/name_list.h"
 #include "rpc/key_file.h"
+#include "rpc/rights.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 
@@ -209,6 +210,10 @@ class KeyRotateCommand : public AdminCommand {
       proof.has_old_connection |= use.cluster_key_id() != to_integer(new_id);
     }
     // A closed connection proves nothing: the requested handshake closes that of a paused host.
+    // But an API closes that of an idle caller, which serves no guest and is only listed.
+    std::erase_if(proofs_, [](const auto& entry) {
+      return entry.second.has_old_connection && !may_use_volumes(entry.second.principal);
+    });
     current_proofs.merge(proofs_);
     proofs_ = std::move(current_proofs);
 

@@ -12,6 +12,8 @@
 **Regression.** The first version also applied `--force` to the further rotation, which disconnected every server. The model that tested the fix found it
 (`test_forced_rotation_disconnects_no_host_that_has_got_its_files`).
 
+It also waited for the closed connection of an API's idle caller, which an existing test showed. Only keys that can use volumes are now awaited.
+
 **Rejected.** Following every resumed rotation with another would never end on real hosts, where each rotation takes two runs. The revoked key's own file
 would show whether it had the new secret, but operators delete such files.
 
