@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import signal
+import time
 
 import pytest
 
@@ -258,3 +259,16 @@ def test_unidentified_guest_gets_no_permit(cluster, gateway):
         assert guest.write(0x11)
         assert "--migrate-from" in cluster.run_failing("volume", "allow-handover", "disk")
         assert guest.write(0x12)
+
+
+def test_handover_permit_expires_although_the_volume_fails_over(cluster, disk, gateway, start_vm):
+    timeout_seconds = 6
+    with start_qemu(gateway, 120) as writer:
+        assert writer.write(1)
+        cluster.run("volume", "allow-handover", "disk", "--timeout", timeout_seconds)
+        time.sleep(timeout_seconds - 1)
+        cluster.kill(disk["primary"])
+        time.sleep(3)
+        assert writer.write(2)
+        with pytest.raises(StartError, match="allow-handover"):
+            start_vm(gateway, *INCOMING)

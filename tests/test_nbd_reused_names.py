@@ -223,3 +223,20 @@ def test_deletion_of_an_unavailable_volume_locks_its_name(cluster, gateway):
 def test_gateway_needs_a_writable_state_directory(cluster):
     gateway = Gateway(cluster, state_directory=str(cluster.config / "state"))
     assert str(cluster.config) in cluster.run_failing("gateway", "--config", gateway.config)
+
+
+@shared_cluster
+@pytest.mark.usefixtures("snapshot")
+@pytest.mark.parametrize("export_name, reuse_name", [
+    ("disk+ro", recreate_volume), ("disk+ro", roll_back_volume),
+    ("disk@daily", recreate_snapshot)])
+def test_unidentified_reader_is_refused_by_a_gateway_without_its_marker(cluster, export_name,
+                                                                        reuse_name):
+    with (Gateway(cluster, "tcp") as gateway,
+          start_qemu_io(gateway.get_qemu_options(export_name, 2), "-r") as reader):
+        assert reader.read() == 0x11
+        gateway.kill()
+        gateway.delete_state()
+        reuse_name(cluster)
+        gateway.start()
+        assert reader.read() is None

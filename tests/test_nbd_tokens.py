@@ -4,12 +4,14 @@ import json
 import os
 import re
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
-from gateways import list_children
+from gateways import Gateway, list_children
 from harness import MIB, SECTOR, connect_uri, wait_until
 from nbd_tools import get_refusal, run_tool, start_qemu, start_qemu_io, try_write
 from proxies import start_proxy, start_single_process_proxy
@@ -285,3 +287,16 @@ def test_any_number_of_removed_tokens_restricts_no_later_one(cluster, gateway):
         gateway.start()
         assert not stale_guest.write(0xaa)
     assert try_write(gateway.get_uri(gateway.attach_volume()), 0x22)
+
+
+@pytest.mark.shared_cluster
+def test_paused_tcp_client_with_unread_replies_keeps_its_attachment(cluster, disk):
+    with Gateway(cluster, transport="tcp") as gateway:
+        uri = gateway.get_uri(gateway.attach_volume())
+        first_client = nbd.NBD()
+        first_client.connect_uri(uri)
+        buffer = nbd.Buffer(8 * MIB)
+        first_client.aio_pread(buffer, 0)
+        # Linux sends zero-window probes after about 7 s and 14 s.
+        time.sleep(8.5)
+        assert not try_write(uri, 2)

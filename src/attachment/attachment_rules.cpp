@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "attachment/change_rules.h"
+#include "attachment/reader_records.h"
 #include "attachment/role_transitions.h"
 #include "common/check.h"
 #include "common/seeded_bug.h"
@@ -23,7 +24,10 @@ constexpr uint64_t kMaxInheritedVersion = UINT64_MAX / 2;
 // The three texts at their limits, and the numbers.
 constexpr size_t kMaxFencedEntryBytes =
     kMaxAttachmentNameBytes + kMaxGatewayNameBytes + kMaxAttachmentDescriptionBytes + 160;
-static_assert(kMaxAttachmentCount * kMaxFencedEntryBytes < kMaxAdmittedTableBytes);
+constexpr size_t kMaxReaderRecordBytes = 32;
+static_assert(kMaxAttachmentCount * kMaxFencedEntryBytes +
+                  kMaxReaderRecordCount * kMaxReaderRecordBytes <
+              kMaxAdmittedTableBytes);
 
 // Every table that enters the log passes through this.
 Table finish_table(Table table) {
@@ -218,7 +222,7 @@ Table begin_rollback(Table table) {
 
 std::string make_inherited_table(Table table) {
   revoke_all(table);
-  if ((table.attachments().empty() && !table.is_locked()) ||
+  if ((table.attachments().empty() && table.readers().empty() && !table.is_locked()) ||
       is_bug_seeded("deletion_forgets_clients")) {
     return "";
   }
@@ -227,21 +231,26 @@ std::string make_inherited_table(Table table) {
   inherited.set_version(table.version() + 1);
   inherited.set_is_locked(table.is_locked());
   *inherited.mutable_attachments() = table.attachments();
+  *inherited.mutable_readers() = table.readers();
   return encode_table(finish_table(std::move(inherited)));
 }
 
 std::string make_locked_table() {
   Table table;
   table.set_is_locked(true);
+  add_unknown_readers(table);
   return make_inherited_table(std::move(table));
 }
 
 bool is_inherited_table(const std::string& encoded) {
   const std::optional<Table> table = decode_table(encoded);
-  if (!table || table->version() > kMaxInheritedVersion) return false;
+  if (!table || table->version() > kMaxInheritedVersion ||
+      table->readers_size() > kMaxReaderRecordCount)
+    return false;
   Table expected;
   expected.set_version(table->version());
   expected.set_is_locked(table->is_locked());
+  *expected.mutable_readers() = table->readers();
   for (const Entry& entry : table->attachments()) {
     // A later attachment must not get the same generated name.
     const std::string_view number =
@@ -264,6 +273,9 @@ std::string merge_inherited_tables(const std::string& first, const std::string& 
     if (!table) return make_locked_table();
     merged.set_version(std::max(merged.version(), table->version()));
     merged.set_is_locked(merged.is_locked() || table->is_locked());
+    for (const proto::ReaderRecord& reader : table->readers()) {
+      if (!add_reader(merged, reader, "")) add_unknown_readers(merged);
+    }
     for (const Entry& entry : table->attachments()) {
       const auto has_same_process = [&](const Entry& other) {
         return is_same_process(other.process(), entry.process());

@@ -11,6 +11,7 @@
 
 #include "attachment/attachment_table.h"
 #include "common/identifiers.h"
+#include "common/units.h"
 #include "common/version.h"
 
 namespace buddy {
@@ -26,6 +27,7 @@ struct ChangeContext {
   // Tokens are secrets, so this must be unpredictable.
   std::function<uint64_t()> generate_random;
   ClusterVersion cluster_version = kReleaseVersions.max;
+  WallTime wall_time;
 };
 
 struct ChangeDecision {
@@ -91,7 +93,7 @@ Result<> check_unattached(const proto::AttachmentTable& table, const LivenessPro
 proto::AttachmentTable begin_rollback(proto::AttachmentTable table);
 
 // B10: the encoded table with which the next volume of the name starts, if the volume of `table` is
-// deleted. It is empty unless a client of the bare name may return.
+// deleted. It is empty unless a client without a token may return.
 std::string make_inherited_table(proto::AttachmentTable table);
 // The same, if the deleted volume's table is unknown.
 std::string make_locked_table();

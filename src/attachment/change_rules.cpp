@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "attachment/gateway_access.h"
+#include "attachment/reader_records.h"
 #include "attachment/role_transitions.h"
 #include "common/seeded_bug.h"
 
@@ -43,6 +44,14 @@ class ChangeRules {
   Entry* find_token(const std::string& token) {
     return find_entry(
         [&](const Entry& entry) { return entry.kind() == Entry::TOKEN && entry.token() == token; });
+  }
+
+  // B11.
+  Outcome inspect(const Change::Inspect& request) {
+    if (request.has_added_reader()) {
+      RETURN_IF_ERROR(add_reader(table_, request.added_reader(), volume_name_));
+    }
+    return find_token(request.token());
   }
 
   // A2, A3 and B9.
@@ -176,6 +185,7 @@ class ChangeRules {
 
   // B4 and B9.
   Outcome release(const Change::Release& request) {
+    if (request.has_removed_reader()) remove_reader(table_, request.removed_reader());
     Entry* entry = find_entry([&](const Entry& other) {
       return (other.generation() == request.generation() && request.generation() != 0) ||
              (other.kind() == Entry::UNIDENTIFIED && is_bug_seeded("release_ignores_generation"));
@@ -315,6 +325,7 @@ class ChangeRules {
     }
     table_.set_is_handover_allowed(true);
     table_.set_handover_timeout_seconds(request.timeout_seconds());
+    table_.set_handover_start_milliseconds(context_.wall_time.time_since_epoch() / 1ms);
     return nullptr;
   }
 
@@ -335,6 +346,7 @@ class ChangeRules {
       end_attachment(table_, *entry);
     }
     table_.clear_is_locked();
+    table_.clear_readers();
     table_.set_unlock_count(table_.unlock_count() + 1);
     table_.set_rollback_count_at_unlock(table_.rollback_count());
     return nullptr;
@@ -642,7 +654,7 @@ Outcome apply_change(proto::AttachmentTable& table, const Change& change,
   ChangeRules rules(table, change.volume_name(), context);
   switch (change.kind_case()) {
     case Change::kInspect:
-      return rules.find_token(change.inspect().token());
+      return rules.inspect(change.inspect());
     case Change::kOpenToken:
       return rules.open_token(change.open_token());
     case Change::kOpenName:

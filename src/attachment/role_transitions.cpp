@@ -86,6 +86,7 @@ void yield_to_new_clients(proto::AttachmentTable& table, Entry& entry) {
 void revoke_permit(proto::AttachmentTable& table) {
   table.clear_is_handover_allowed();
   table.clear_handover_timeout_seconds();
+  table.clear_handover_start_milliseconds();
 }
 
 void replace_missing_writer(proto::AttachmentTable& table) {

@@ -129,8 +129,12 @@ class Stream {
   // exited, and after a transient error.
   virtual Result<PeerIdentity> identify_peer() const { return {}; }
   // Makes an idle peer's host answer every second from now on, and returns for how long nothing has
-  // arrived from it. A host that no longer knows the connection resets it.
+  // arrived from it, or 0 if nothing is overdue. A host that no longer knows the connection resets
+  // it.
   virtual Duration probe_peer() { return {}; }
+  // The connection stays open for as long as the peer's host answers, even if the peer reads
+  // nothing.
+  virtual void tolerate_paused_peer() {}
 };
 
 class Listener {

@@ -427,7 +427,20 @@ class SocketStream final : public Stream {
     if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
     set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
     set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kUnresponsiveTimeoutSeconds);
+    // With queued bytes Linux sends no keepalive, but probes a closed window at growing intervals.
+    // The latest probe may still be in flight.
+    if (get_kernel_queue_bytes() > 0 && info.tcpi_retransmits == 0 && info.tcpi_probes < 2)
+      return {};
     return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+  }
+  // TCP_USER_TIMEOUT also ends a connection whose closed window is acknowledged.
+  void tolerate_paused_peer() override {
+    const int socket = connection_->get_socket();
+    if (get_own_address(socket).get_family() == AF_UNIX) return;
+    set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT,
+                      kUnresponsiveTimeoutSeconds / kKeepaliveIntervalSeconds - 1);
   }
 
  private:

@@ -10,46 +10,11 @@ from api_client import Api
 from gateways import Gateway
 from harness import GATEWAY_NAME, KIB, MIB, connect_uri
 from known_bugs import check_known_bug, known_bug
-from nbd_tools import start_qemu_io, try_write
-from virtual_machines import INCOMING, StartError
 
 
 @pytest.fixture
 def cluster(create_cluster):
     return create_cluster("--servers", 3)
-
-
-@known_bug("the interval between two zero-window probes counts as silence", is_intermittent=True)
-def test_paused_tcp_client_with_unread_replies_keeps_its_attachment(cluster, disk):
-    with Gateway(cluster, transport="tcp") as gateway:
-        uri = gateway.get_uri(gateway.attach_volume())
-        first_client = nbd.NBD()
-        first_client.connect_uri(uri)
-        buffer = nbd.Buffer(8 * MIB)
-        first_client.aio_pread(buffer, 0)
-        # Linux sends zero-window probes after about 7 s and 14 s.
-        time.sleep(8.5)
-        has_second_client_written = try_write(uri, 2)
-    with check_known_bug():
-        assert not has_second_client_written
-
-
-@known_bug("each epoch restarts the timeout of a permit")
-def test_handover_permit_expires_although_the_volume_fails_over(cluster, disk, gateway, start_vm):
-    timeout_seconds = 6
-    with start_qemu_io(gateway.get_qemu_options("disk")) as writer:
-        assert writer.write(1)
-        cluster.run("volume", "allow-handover", "disk", "--timeout", timeout_seconds)
-        time.sleep(timeout_seconds - 1)
-        cluster.kill(disk["primary"])
-        time.sleep(3)
-        assert writer.write(2)
-        try:
-            start_vm(gateway, *INCOMING)
-        except StartError as error:
-            assert "allow-handover" in str(error)
-        with check_known_bug():
-            assert cluster.get_roles("disk") == ["writer"]
 
 
 @known_bug("the connections of a snapshot have no rate window")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attachment/reader_records.h"
 #include "common/check.h"
 #include "common/log.h"
 #include "frontend/exports/older_connections.h"
@@ -106,8 +107,8 @@ class ExportOpener::Opening {
                    fmt::format("snapshot {:?} has the identifier {:016x}, expected {:016x}",
                                name_.path, identity_.random_id, name_.snapshot_id)});
     }
-    // Only a refusal depends on the volume's unlock_count.
-    if (!check_markers()) return open_volume();
+    // Otherwise only a refusal depends on the volume's table.
+    if (!check_markers() || needs_reader_record()) return open_volume();
     admit_peer();
   }
 
@@ -169,6 +170,9 @@ class ExportOpener::Opening {
     if (const Result<> result_of_check = check_markers(); !result_of_check) {
       return fail(result_of_check.error());
     }
+    if (needs_reader_record() && has_outdated_reader(table_, make_reader_record())) {
+      return fail(make_outdated_reader_error());
+    }
     admit_peer();
   }
 
@@ -178,6 +182,25 @@ class ExportOpener::Opening {
       RETURN_IF_ERROR(context_.markers.check_tag_user(name_.get_marker_name(), peer_.process));
     }
     return context_.markers.check_peer(name_.get_marker_name(), peer_.process, identity_);
+  }
+
+  // Rule B11, if the peer gets no attachment.
+  bool needs_reader_record() const { return name_.needs_marker() && !peer_.process; }
+
+  proto::ReaderRecord make_reader_record() const {
+    return context_.markers.make_reader_record(name_.get_marker_name(), identity_);
+  }
+
+  Error make_outdated_reader_error() const {
+    const std::string volume_name = get_volume_name(name_.path);
+    return {ErrorCode::kFenced,
+            fmt::format("this client may be a reader that opened {0:?} at some gateway before it "
+                        "was rolled back, or deleted and created again; open {1}, or stop that "
+                        "reader and run `buddy volume unlock {2} --force`",
+                        name_.get_marker_name(),
+                        name_.is_snapshot() ? "VOLUME@NAME+SNAPSHOT_ID"
+                                            : "the URI of `buddy volume attach`",
+                        volume_name)};
   }
 
   const proto::Attachment* find_attachment(const std::optional<ProcessId>& process) const {
@@ -252,7 +275,17 @@ class ExportOpener::Opening {
     } else {
       group_->data = volume_->create_view({.rollback_count = identity_.version});
     }
-    finish_group();
+    record_reader();
+  }
+
+  void record_reader() {
+    if (group_->attachment || !needs_reader_record()) return finish_group();
+    group_->marker->may_have_reader_record = true;
+    proto::AttachmentChange change;
+    *change.mutable_inspect()->mutable_added_reader() = make_reader_record();
+    volume_->change_attachments(change, lifetime_.guard([this](const auto& result) {
+      result ? finish_group() : fail(result.error());
+    }));
   }
 
   void open_attachment() {
@@ -318,11 +351,11 @@ class ExportOpener::Opening {
     if (result->has_attachment()) group_->attachment = result->attachment();
     group_->data = volume_->create_view(get_volume_access(*result));
     if (!name_.needs_marker() || result->table().unlock_count() == unlock_state_.unlock_count) {
-      return finish_group();
+      return record_reader();
     }
     unlock_state_.unlock_count = result->table().unlock_count();
     context_.markers.record_check(*group_->marker, unlock_state_);
-    sync_marker(&Opening::finish_group);
+    sync_marker(&Opening::record_reader);
   }
 
   void finish_group() {

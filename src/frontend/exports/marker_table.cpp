@@ -1,6 +1,7 @@
 #include "frontend/exports/marker_table.h"
 
 #include "common/check.h"
+#include "common/checksum.h"
 #include "common/seeded_bug.h"
 #include "frontend/exports/export_name.h"
 #include "frontend/exports/former_claim.h"
@@ -233,10 +234,21 @@ bool MarkerTable::has_exited(const std::string& name, const ProcessId& process) 
          (state == ProcessState::kOtherBoot && markers_.contains({name, process}));
 }
 
+proto::ReaderRecord MarkerTable::make_reader_record(const std::string& name,
+                                                    const ExportIdentity& identity) const {
+  proto::ReaderRecord reader;
+  reader.set_export_hash(compute_checksum(std::as_bytes(std::span(name))) | 1);
+  reader.set_gateway_hash(compute_checksum(std::as_bytes(std::span(gateway_name_))) | 1);
+  reader.set_meaning_hash(compute_checksum(encode_struct(identity)));
+  return reader;
+}
+
 std::shared_ptr<MarkerTable::Marker> MarkerTable::begin_use(const MarkerRecord& record) {
   std::shared_ptr<Marker>& marker = markers_[{record.export_name, record.process}];
   if (marker == nullptr) marker = std::make_shared<Marker>(Marker{.slot = file_->allocate_slot()});
   marker->record = record;
+  marker->may_have_reader_record |=
+      !record.process && reader_removals_.erase(record.export_name) != 0;
   marker->state = State::kInUse;
   ++marker->use_count;
   marker->exit_watch.reset();
@@ -251,6 +263,7 @@ std::shared_ptr<MarkerTable::Marker> MarkerTable::continue_use(
   std::shared_ptr<Marker>& marker = continued_markers_[{name, process}];
   if (marker == nullptr) marker = std::make_shared<Marker>(Marker{.state = State::kRemoved});
   marker->may_client_return = may_client_return;
+  marker->may_have_reader_record = !process;
   ++marker->use_count;
   return marker;
 }
@@ -260,8 +273,9 @@ void MarkerTable::end_use(const std::shared_ptr<Marker>& marker, bool may_client
   CHECK(marker->state == State::kInUse);
   marker->may_client_return |= may_client_return;
   if (--marker->use_count > 0) return;
-  if (!marker->may_client_return) return remove_marker(*marker);
-  await_exit(*marker);
+  if (marker->may_client_return) return await_exit(*marker);
+  remove_marker(*marker);
+  if (marker->may_have_reader_record) remove_reader_record(marker->record);
 }
 
 void MarkerTable::record_check(Marker& marker, const UnlockState& current) {
@@ -323,6 +337,16 @@ void MarkerTable::report_exit(const MarkerRecord& record, const RetriedChange::C
   send_change(record, change, callback);
 }
 
+// If this is lost, the record stays until an `unlock`.
+void MarkerTable::remove_reader_record(const MarkerRecord& record) {
+  proto::AttachmentChange change;
+  *change.mutable_release()->mutable_removed_reader() =
+      make_reader_record(record.export_name, record.identity);
+  reader_removals_[record.export_name] = std::make_unique<RetriedChange>(
+      runtime_, std::bind_front(&MarkerTable::send_change, this, record, change),
+      [this, name = record.export_name] { reader_removals_.erase(name); });
+}
+
 void MarkerTable::send_former_claim(const MarkerRecord& record,
                                     const RetriedChange::Callback& callback) {
   proto::AttachmentChange inspection;
@@ -339,6 +363,11 @@ void MarkerTable::send_change(const MarkerRecord& record, const proto::Attachmen
                               const RetriedChange::Callback& callback) {
   client_.open_volume(get_volume_name(record.export_name), [=, this](const auto& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
+    // A later reader shares the record. One that comes after this point adds it after this change.
+    if (change.has_release() &&
+        (!is_usable() || markers_.contains({record.export_name, std::nullopt}))) {
+      return callback(proto::AttachmentResult());
+    }
     const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), *volume);
     (*volume)->change_attachments(change, [=, this](const auto& result) {
       callback(result);

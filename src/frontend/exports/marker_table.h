@@ -32,6 +32,8 @@ class MarkerTable {
     size_t use_count = 0;
     // A connection has ended without proof that its client has, so the marker outlasts its uses.
     bool may_client_return = false;
+    // The volume may have its ReaderRecord, which is removed with it.
+    bool may_have_reader_record = false;
     std::unique_ptr<ProcessWatch> exit_watch;    // Only in kDisconnected.
     std::unique_ptr<RetriedChange> exit_report;  // Only in kExited.
     // For a converted marker. An idle client's attachment needs its gateway too, for a fence and
@@ -72,6 +74,10 @@ class MarkerTable {
   // Whether the process has provably exited. Only its marker proves that for an earlier boot.
   bool has_exited(const std::string& name, const ProcessId& process) const;
 
+  // Rule B11, for the unidentified readers of the name at this gateway.
+  proto::ReaderRecord make_reader_record(const std::string& name,
+                                         const ExportIdentity& identity) const;
+
   // Requires that check_peer succeeds. Call end_use for the result.
   std::shared_ptr<Marker> begin_use(const MarkerRecord& record);
   // Like begin_use, for a use that the gateway's previous process has begun. Requires is_loading().
@@ -95,6 +101,7 @@ class MarkerTable {
   bool has_exited(const Marker& marker) const;
   void await_exit(Marker& marker);
   void report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback);
+  void remove_reader_record(const MarkerRecord& record);
   void send_former_claim(const MarkerRecord& record, const RetriedChange::Callback& callback);
   void send_change(const MarkerRecord& record, const proto::AttachmentChange& change,
                    const RetriedChange::Callback& callback);
@@ -107,6 +114,7 @@ class MarkerTable {
   std::optional<Result<>> load_result_;
   std::map<Key, std::shared_ptr<Marker>> markers_;
   std::map<Key, std::shared_ptr<Marker>> continued_markers_;  // Only while is_loading().
+  std::map<std::string, std::unique_ptr<RetriedChange>> reader_removals_;  // By export name.
   // Those that have a change in flight.
   std::list<std::shared_ptr<OpenVolume>> reporting_volumes_;
   const std::unique_ptr<Timer> verify_timer_;

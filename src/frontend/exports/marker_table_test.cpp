@@ -75,6 +75,34 @@ TEST_F(MarkerTest, ConvertedReaderContinuesOnlyOnAVolumeWithItsOwnerNumbers) {
   expect_refusal(2);
 }
 
+TEST_F(MarkerTest, UnidentifiedReaderIsRefusedAtEveryGatewayUntilAnUnlock) {
+  start_writer(1);
+  close_client(open_as(kRemote));
+  roll_back_volume();
+  replace_gateway("b");
+  expect_refusal(kRemote);
+  disconnect_client(open_as(kRemote, "disk+ro"));
+  disconnect_client(start_writer(2));
+  Change change;
+  change.mutable_unlock();
+  ASSERT_TRUE(cluster.apply_change(*cluster.get_volume("disk"), change));
+  start_writer(kRemote);
+}
+
+TEST_F(MarkerTest, ReaderRecordEndsWithTheLastReaderOfItsGateway) {
+  NbdTestClient& first = open_as(kRemote, "disk+ro");
+  disconnect_client(open_as(kRemote, "disk+ro"));
+  world.run_for(1s);
+  EXPECT_EQ(get_table().readers_size(), 1);
+  disconnect_client(first);
+  NbdTestClient& next = open_as(kRemote, "disk+ro");
+  world.run_for(1s);
+  EXPECT_EQ(get_table().readers_size(), 1);
+  disconnect_client(next);
+  world.run_for(1s);
+  EXPECT_EQ(get_table().readers_size(), 0);
+}
+
 TEST_F(MarkerTest, RollbackDuringAHandshakeRefusesOnlyAnEarlierClient) {
   close_client(open_as(1));
   for (const uint32_t pid : {1, 2}) {

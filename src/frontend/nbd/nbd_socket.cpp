@@ -9,6 +9,7 @@ namespace buddy {
 NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, const std::vector<std::string>& direct_clients,
                      Handlers handlers)
     : stream_(std::move(stream)), handlers_(std::move(handlers)), direct_clients_(direct_clients) {
+  stream_->tolerate_paused_peer();
   stream_->set_handlers(
       {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
        .on_drained = [this] { handle_drained(); },

@@ -20,11 +20,20 @@ Buffer encode_text(const std::string& text) {
   return Buffer::copy_from(std::as_bytes(std::span(text)));
 }
 
+// A clock that is wrong can end the permit early, or at worst begin its timeout again.
+Duration get_permit_age(const proto::AttachmentTable& table, WallTime now) {
+  const uint64_t start = table.handover_start_milliseconds();
+  const auto end = static_cast<uint64_t>(now.time_since_epoch() / 1ms);
+  if (start == 0 || end < start) return {};
+  return std::chrono::milliseconds(
+      std::min(end - start, 1000 * uint64_t{table.handover_timeout_seconds()}));
+}
+
 // Opens and releases are the clients' own traffic, and an open holds a token.
 void log_admin_change(const PendingRequest& request, proto::AttachmentChange change) {
   if (change.has_open_token() || change.has_open_name() || change.has_open_library() ||
       change.has_renew() || change.has_release() || change.has_report_exit() ||
-      change.has_claim_former()) {
+      change.has_claim_former() || change.has_inspect()) {
     return;
   }
   change.clear_id();
@@ -42,7 +51,8 @@ AccessGate::AccessGate(Runtime& runtime, ClientDirectory& clients, AttachmentLog
       attachments_(attachments),
       reservation_(reservation),
       start_time_(runtime.get_time()),
-      permit_start_time_(start_time_),
+      permit_start_time_(start_time_ -
+                         get_permit_age(attachments.get_table(), runtime.get_wall_time())),
       permit_expiry_time_(start_time_) {}
 
 ReplyStatus AccessGate::check_key(const PendingRequest& request) const {
@@ -107,7 +117,8 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
     refusal.set_error_message(right.error().message);
     return {ReplyStatus::kOk, encode_text(refusal.SerializeAsString())};
   }
-  if (reservation_.is_in_force() && !change.has_inspect()) return {ReplyStatus::kRollingBack};
+  const bool is_query = change.has_inspect() && !change.inspect().has_added_reader();
+  if (reservation_.is_in_force() && !is_query) return {ReplyStatus::kRollingBack};
   if (!record_change(request)) return {ReplyStatus::kSuperseded};
   if (const ReplyStatus status = append_correction(); status != ReplyStatus::kOk) return {status};
   expire_permit();
@@ -121,7 +132,7 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
   ChangeDecision decision =
       decide_change(attachments_.get_table(), change,
                     {request.client, probe, [this] { return generate_secret(); },
-                     attachments_.get_cluster_version()});
+                     attachments_.get_cluster_version(), runtime_.get_wall_time()});
   decision.result.set_size_bytes(volume_size_bytes);
   mask_foreign_clients(*request.peer, decision.result);
   Buffer payload = encode_text(decision.result.SerializeAsString());

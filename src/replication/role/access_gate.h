@@ -62,7 +62,7 @@ class AccessGate {
   AttachmentLog& attachments_;
   Reservation& reservation_;
   const MonotonicTime start_time_;
-  // Servers share no clock, so each epoch counts the permit's timeout from its own start.
+  // For the permit of an earlier epoch, it follows from the wall clocks.
   MonotonicTime permit_start_time_;
   MonotonicTime permit_expiry_time_;  // start_time_, unless a permit has expired in this epoch.
   // The highest connection number, by generation.

@@ -93,7 +93,7 @@ Result<> check_change_right(const Principal& peer, const proto::AttachmentTable&
     case Change::kOpenLibrary:
       return check_self_attach(peer);
     case Change::kInspect:
-      if (has_right(peer, Right::kInspect)) return {};
+      if (has_right(peer, Right::kInspect) && !change.inspect().has_added_reader()) return {};
       break;
     case Change::kOpenToken:
       // An open records the gateway that it names.
