@@ -1,4 +1,4 @@
-"""`volume resize --reconnect` with a gateway that is cut off after its probe."""
+"""`volume resize --reconnect` with a gateway that is cut off."""
 
 import select
 import signal
@@ -7,7 +7,7 @@ import time
 import nbd
 
 from gateways import Gateway
-from harness import BUDDY, SECTOR
+from harness import BUDDY, SECTOR, wait_until
 from namespaces import in_private_namespaces
 from nbd_tools import start_tool
 from partitions import get_hosts, start_partitionable_cluster
@@ -32,3 +32,14 @@ def test_successful_resize_closes_the_connection_of_the_holder(create_cluster):
                 resize.wait(30)
                 time.sleep(14)  # The gateway closes its silent channel to the primary.
         assert resize.returncode != 0 or select.select([holder.aio_get_fd()], [], [], 15)[0]
+
+
+def test_reader_that_a_new_primary_does_not_know_reconnects_when_it_returns(cluster, disk, gateway):
+    reader = nbd.NBD()
+    reader.connect_uri(gateway.get_uri("disk+ro"))
+    with gateway.pause():
+        cluster.kill(disk["primary"])
+        wait_until(lambda: cluster.get_volume("disk")["epoch"] > disk["epoch"], "a failover")
+        wait_until(lambda: cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect",
+                                       check=False).returncode == 0, "the resize succeeds")
+    assert select.select([reader.aio_get_fd()], [], [], 15)[0]

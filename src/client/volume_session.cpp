@@ -65,6 +65,7 @@ void VolumeSession::add_user(const SessionUser& user) {
   ++view_count_;
   is_data_client_ = true;
   if (!user.is_unattached_reader() || reader_count_++ > 0) return;
+  reader_size_bytes_ = size_bytes_;
   is_announcement_due_ = true;
   send_due_announcement();
 }
@@ -265,6 +266,7 @@ void VolumeSession::handle_link_change(ServerLink& link) {
 
 void VolumeSession::handle_notice(const ReconnectNotice& notice) {
   raise_size(notice.size_bytes);
+  reader_size_bytes_ = size_bytes_;
   if (on_reconnect_) on_reconnect_();
 }
 
@@ -492,7 +494,9 @@ void VolumeSession::send_due_announcement() {
 
 void VolumeSession::announce_readers() {
   if (route_ && reader_count_ > 0 && !std::exchange(is_announcing_, true))
-    enqueue({.operation = Operation::kAnnounceReader, .flags = kReaderFlag});
+    enqueue({.operation = Operation::kAnnounceReader,
+             .argument = reader_size_bytes_,
+             .flags = kReaderFlag});
 }
 
 void VolumeSession::confirm_delivery(SessionUser& user, bool is_idle) {

@@ -155,7 +155,8 @@ class VolumeSession final : public ServerLink::User,
 
   size_t user_count_ = 0;
   size_t view_count_ = 0;
-  size_t reader_count_ = 0;  // Of the views without an attachment.
+  size_t reader_count_ = 0;         // Of the views without an attachment.
+  uint64_t reader_size_bytes_ = 0;  // None of those has seen a smaller size since the last notice.
   // It has opened the volume for I/O, unlike an operator's command.
   bool is_data_client_ = false;
   // This epoch's primary may not know of those readers.

@@ -69,8 +69,8 @@ enum class Operation : uint32_t {
   // is the primary. A client that cannot reach the buddy tells the primary that age instead.
   kHandover,
   // With kReaderFlag, the client reads without an attachment, and wants each ReconnectNotice of
-  // this
-  // epoch. Without it, the client has stopped reading.
+  // this epoch. It also gets an earlier one for a size above a nonzero length_bytes. Without the
+  // flag, the client has stopped reading.
   kAnnounceReader,
   // Sends the volume's clients a ReconnectNotice with length_bytes as the size. Ends with
   // kClientUnreachable if one has answered no probe for kClientPresenceTimeout.

@@ -236,7 +236,8 @@ Answer Primary::decide_control_request(const PendingRequest& request) {
         if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
         attachments_.append_table(attachments_.get_table());
       }
-      notifier_.record_reader(request.client, (request.header.flags & kReaderFlag) != 0);
+      notifier_.record_reader(
+          request, std::min(attachments_.get_table().reconnect_size_bytes(), view_.size_bytes));
       return {};
   }
 }

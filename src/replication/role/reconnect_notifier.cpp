@@ -2,9 +2,14 @@
 
 namespace buddy {
 
-void ReconnectNotifier::record_reader(ClientId client, bool is_reading) {
+void ReconnectNotifier::record_reader(const PendingRequest& request,
+                                      uint64_t reconnect_size_bytes) {
+  const ClientId client = request.client;
+  const ClientRequest& header = request.header;
   readers_.erase(client);
-  if (!is_reading) return;
+  if ((header.flags & kReaderFlag) == 0) return;
+  if (header.length_bytes != 0 && header.length_bytes < reconnect_size_bytes)
+    clients_.send_notice(client, {header.volume, reconnect_size_bytes});
   std::erase_if(readers_, [this](ClientId reader) {
     return clients_.probe_client(reader) > ClientPresence::kUnconfirmed;
   });

@@ -13,7 +13,8 @@ namespace buddy {
 //
 // A notice is lost with its channel, so each client must prove that its channel works, before and
 // after it. The notices are sent only once, because an unidentified guest survives only one broken
-// connection.
+// connection. A client that the primary does not know, such as a gateway's next process or a reader
+// that is cut off, learns of the request later from AttachmentTable.reconnect_size_bytes.
 class ReconnectNotifier {
  public:
   // With `was_opened`, an earlier epoch may have had readers.
@@ -22,8 +23,8 @@ class ReconnectNotifier {
         clients_(clients),
         discovery_end_time_(runtime.get_time() + (was_opened ? kClientPresenceTimeout : 0s)) {}
 
-  // See Operation::kAnnounceReader.
-  void record_reader(ClientId client, bool is_reading);
+  // See Operation::kAnnounceReader. `reconnect_size_bytes` is that of the volume's last request.
+  void record_reader(const PendingRequest& request, uint64_t reconnect_size_bytes);
   // The requester repeats the request while the result is kWaitingForClient.
   ReplyStatus request_reconnect(const PendingRequest& request, const proto::AttachmentTable& table);
 
