@@ -122,6 +122,7 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
       marker->record = *record;
       marker->slot = slot;
       marker->state = State::kInUse;
+      if (!record->process) add_reader_record(*marker);
       continue;
     }
     marker = std::make_shared<Marker>(
@@ -337,6 +338,15 @@ void MarkerTable::report_exit(const MarkerRecord& record, const RetriedChange::C
   send_change(record, change, callback);
 }
 
+// The previous process may be of a release that has added none.
+void MarkerTable::add_reader_record(Marker& marker) {
+  proto::AttachmentChange change;
+  *change.mutable_inspect()->mutable_added_reader() =
+      make_reader_record(marker.record.export_name, marker.record.identity);
+  marker.reader_addition = std::make_unique<RetriedChange>(
+      runtime_, std::bind_front(&MarkerTable::send_change, this, marker.record, change), [] {});
+}
+
 // If this is lost, the record stays until an `unlock`.
 void MarkerTable::remove_reader_record(const MarkerRecord& record) {
   proto::AttachmentChange change;
@@ -363,9 +373,10 @@ void MarkerTable::send_change(const MarkerRecord& record, const proto::Attachmen
                               const RetriedChange::Callback& callback) {
   client_.open_volume(get_volume_name(record.export_name), [=, this](const auto& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
-    // A later reader shares the record. One that comes after this point adds it after this change.
-    if (change.has_release() &&
-        (!is_usable() || markers_.contains({record.export_name, std::nullopt}))) {
+    // The readers may have come or gone during the lookup. Later changes follow this one.
+    const bool has_readers = markers_.contains({record.export_name, std::nullopt});
+    if (change.has_release() ? has_readers || !is_usable()
+                             : change.inspect().has_added_reader() && !has_readers) {
       return callback(proto::AttachmentResult());
     }
     const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), *volume);
@@ -382,6 +393,7 @@ void MarkerTable::remove_marker(Marker& marker) {
   marker.exit_watch.reset();
   marker.exit_report.reset();
   marker.former_claim.reset();
+  marker.reader_addition.reset();
   file_->free_slot(marker.slot);
   markers_.erase({marker.record.export_name, marker.record.process});
 }

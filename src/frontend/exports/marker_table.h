@@ -39,6 +39,7 @@ class MarkerTable {
     // For a converted marker. An idle client's attachment needs its gateway too, for a fence and
     // for a key without self-attach.
     std::unique_ptr<RetriedChange> former_claim;
+    std::unique_ptr<RetriedChange> reader_addition;
   };
 
   MarkerTable(Runtime& runtime, Client& client, std::string gateway_name);
@@ -101,6 +102,7 @@ class MarkerTable {
   bool has_exited(const Marker& marker) const;
   void await_exit(Marker& marker);
   void report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback);
+  void add_reader_record(Marker& marker);
   void remove_reader_record(const MarkerRecord& record);
   void send_former_claim(const MarkerRecord& record, const RetriedChange::Callback& callback);
   void send_change(const MarkerRecord& record, const proto::AttachmentChange& change,
