@@ -16,6 +16,9 @@ constexpr uint64_t kBackgroundCostFactor = 4;
 constexpr uint64_t kRebuildCostDivisor = 2;
 // What an idle flow may use without waiting.
 constexpr uint64_t kBurstCost = 128 * kKiB;
+// By how much the reads of all such flows together may exceed the limit. The device cannot drop a
+// read whose client has gone, and hundreds of new flows would fill it for seconds.
+constexpr uint64_t kMaxReadBurstCost = 512 * kKiB;
 
 // With less than this running, the disk counts as unloaded.
 constexpr uint64_t kMinRunningCost = 128 * kKiB;
@@ -213,6 +216,12 @@ DiskScheduler::Permit DiskScheduler::Flow::start_operation(uint64_t size_bytes) 
   scheduler_.virtual_time_ = std::max(scheduler_.virtual_time_, virtual_time_);
   virtual_time_ += get_virtual_cost(operation.cost);
   return {scheduler_, operation};
+}
+
+bool DiskScheduler::Flow::is_within_share() const {
+  return virtual_time_ + get_virtual_cost(next_cost_) <= scheduler_.virtual_time_ &&
+         (direction_ == Direction::kWrite ||
+          scheduler_.running_cost_ < scheduler_.max_running_cost_ + kMaxReadBurstCost);
 }
 
 uint64_t DiskScheduler::Flow::get_cost(uint64_t size_bytes) const {

@@ -173,9 +173,8 @@ class DiskScheduler::Flow {
  private:
   friend DiskScheduler;
 
-  bool is_within_share() const {
-    return virtual_time_ + get_virtual_cost(next_cost_) <= scheduler_.virtual_time_;
-  }
+  // Whether the next operation may exceed the disk's limit.
+  bool is_within_share() const;
   uint64_t get_cost(uint64_t size_bytes) const;
   uint64_t get_virtual_cost(uint64_t cost) const;
   void enter_queue(FlowQueue& queue);

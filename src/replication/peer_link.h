@@ -29,6 +29,9 @@ class PeerLink {
   virtual bool is_zone_lost() const = 0;
   // One controller has found that zone silent, and until then the others may be about to.
   virtual MonotonicTime get_zone_notice_deadline() const = 0;
+  // When bytes last arrived. A peer that is receiving a long frame keeps sending some, although the
+  // pings that wait behind that frame make the link unreachable.
+  virtual MonotonicTime get_last_receive_time() const = 0;
   // See ChannelMonitor::get_detection_time.
   virtual Duration get_detection_time() const = 0;
   virtual bool is_lagging() const = 0;
@@ -58,6 +61,11 @@ class PeerLink {
 
   // Sends it with this session's next frame, which is at the latest a ping. Requires a session.
   virtual void queue_watermark(const Watermark& watermark) = 0;
+
+  // Requires a session.
+  virtual void send_prepare(const Prepare& prepare, Buffer payload) = 0;
+  // A prepare of `volume` with a tail has not yet left this process.
+  virtual bool has_queued_prepare(VolumeId volume) const = 0;
 
   // Discards the frame if there is no session.
   template <PackedStruct Header>

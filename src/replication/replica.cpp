@@ -333,7 +333,8 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
   waiting_prepare_.reset();
   record_role_epoch(epoch);
   role_.emplace<Proposal>(host_, grant.message, view_, grant.link, is_restarted_,
-                          requester_.get_repeated_failure_count());
+                          requester_.get_repeated_failure_count(),
+                          requester_.has_candidate_failed(grant.link->get_peer()));
 }
 
 void Replica::handle_refusal(const proto::Refusal& refusal) {

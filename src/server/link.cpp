@@ -91,8 +91,35 @@ void Link::update_connection(const std::string& address) {
   const MonotonicTime now = context_.runtime.get_time();
   address_ = address;
   if (is_needed()) last_needed_time_ = now;
+  if (session_ != 0 && connection_->get_channel().get_unsent_bytes() == 0)
+    prepare_end_offsets_.clear();
+  report_receive_progress();
   if (connection_ && monitor_.should_reconnect()) replace_silent_connection();
   connect_if_due();
+}
+
+// Neither side's pings pass a frame that takes seconds. Its sender would otherwise take the
+// connection for silent, replace it, and send the frame again.
+void Link::report_receive_progress() {
+  const MonotonicTime receive_time = get_last_receive_time();
+  const bool has_bytes = std::exchange(checked_receive_time_, receive_time) != receive_time;
+  if (!std::exchange(has_received_frame_, false) && has_bytes && !is_reachable() &&
+      !is_bug_seeded("receive_progress_is_not_reported")) {
+    send_heartbeat();
+  }
+}
+
+void Link::send_prepare(const Prepare& prepare, Buffer payload) {
+  if (payload.size() >= kBlockBytes)
+    prepare_end_offsets_[prepare.volume] = queued_bytes_ + payload.size();
+  send(prepare, std::move(payload));
+}
+
+// The unsent bytes include headers, so a prepare may count as queued until a few more have left.
+bool Link::has_queued_prepare(VolumeId volume) const {
+  const auto end_offset = prepare_end_offsets_.find(volume);
+  return end_offset != prepare_end_offsets_.end() &&
+         queued_bytes_ - end_offset->second < connection_->get_channel().get_unsent_bytes();
 }
 
 std::unique_ptr<Connection> Link::open_connection() {
@@ -179,6 +206,7 @@ void Link::send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes) {
 void Link::send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) {
   if (session_ == 0) return;
   send_queued_watermarks();
+  if (priority == Priority::kNormal) queued_bytes_ += payload.size();
   connection_->get_channel().send_frame(type, header, std::move(payload), priority);
 }
 
@@ -214,6 +242,7 @@ void Link::handle_ready(Connection& connection) {
 
 void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
   suspecting_controllers_.clear();
+  has_received_frame_ = true;
   bool is_valid = false;
   if (session_ == 0) {
     PeerHello hello;
@@ -271,6 +300,7 @@ void Link::close_connection() {
   replacement_.reset();
   session_ = 0;
   watermarks_.clear();
+  prepare_end_offsets_.clear();
 }
 
 void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {

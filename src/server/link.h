@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -58,6 +59,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   bool is_reachable() const override { return monitor_.get_health() != Health::kUnreachable; }
   bool is_zone_lost() const override;
   MonotonicTime get_zone_notice_deadline() const override { return zone_notice_deadline_; }
+  MonotonicTime get_last_receive_time() const override;
   Duration get_detection_time() const override { return monitor_.get_detection_time(); }
   uint64_t get_block_progress_count() const override { return block_progress_count_; }
   void record_block_progress() override { ++block_progress_count_; }
@@ -74,6 +76,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
     monitor_.record_reply(send_time, round_trip);
   }
   void queue_watermark(const Watermark& watermark) override { watermarks_.push_back(watermark); }
+  void send_prepare(const Prepare& prepare, Buffer payload) override;
+  bool has_queued_prepare(VolumeId volume) const override;
 
   // This side needs the link for as long as a copy of the result exists.
   std::shared_ptr<PeerLink> acquire_handle();
@@ -107,7 +111,6 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void handle_ready(Connection& connection) override;
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
-  MonotonicTime get_last_receive_time() const override;
   void send_ping() override { send_with_ping({}); }
   void handle_health_change() override;
   Duration get_min_ping_interval() const override;
@@ -115,6 +118,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   bool is_needed() const { return !handle_.expired(); }
   void send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes = 0);
   void send_queued_watermarks();
+  void report_receive_progress();
   std::unique_ptr<Connection> open_connection();
   void replace_silent_connection();
   void connect_if_due();
@@ -140,6 +144,13 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   uint64_t session_count_ = 0;
   MonotonicTime session_start_time_{};
   std::vector<Watermark> watermarks_;
+  // The payload of the normal frames that have been queued, and that total after each volume's last
+  // prepare.
+  uint64_t queued_bytes_ = 0;
+  std::map<VolumeId, uint64_t> prepare_end_offsets_;
+  // At and since the last report_receive_progress.
+  MonotonicTime checked_receive_time_ = MonotonicTime::min();
+  bool has_received_frame_ = false;
 
   ChannelMonitor monitor_;
   std::set<size_t> suspecting_controllers_;  // Since the last frame.

@@ -32,6 +32,7 @@ class VolumeReader {
   // Tells whether any block from `first_block` on has been written after `since`.
   void find_change(Sequence since, uint64_t first_block, std::function<void(bool)> callback);
 
+  ReadQueue& get_queue() { return local_.get_queue(); }
   uint64_t get_size_bytes() const { return view_.size_bytes; }
   // Call it when the view has changed.
   void update_parent();

@@ -95,6 +95,7 @@ void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidat
   const bool is_repeated = std::erase_if(failures_, [&](const Failure& failure) {
                              return failure.link == candidate;
                            }) > 0;
+  failed_candidates_.insert(candidate->get_peer());
   const bool is_reachable = candidate->is_reachable();
   failures_.push_back({std::move(candidate), is_reachable, is_due_to_lag,
                        host_.get_runtime().get_time() + kFailureLifetime});
@@ -114,6 +115,7 @@ void GrantRequester::reset() {
   report_ = {};
   failures_.clear();
   repeated_failure_count_ = 0;
+  failed_candidates_.clear();
 }
 
 }  // namespace buddy

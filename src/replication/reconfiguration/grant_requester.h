@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "replication/control_sender.h"
@@ -50,6 +51,10 @@ class GrantRequester {
   void reset();
   // Since reset(): the failures of candidates that had just failed before.
   uint32_t get_repeated_failure_count() const { return repeated_failure_count_; }
+  // Also since reset().
+  bool has_candidate_failed(DiskId candidate) const {
+    return failed_candidates_.contains(candidate);
+  }
 
  private:
   struct Failure {
@@ -75,6 +80,7 @@ class GrantRequester {
   MonotonicTime next_send_time_{};
   std::vector<Failure> failures_;  // Oldest first.
   uint32_t repeated_failure_count_ = 0;
+  std::set<DiskId> failed_candidates_;
 };
 
 }  // namespace buddy

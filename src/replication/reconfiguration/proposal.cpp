@@ -5,6 +5,7 @@
 #include "health/stall_bound.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "replication/wire_codec.h"
+#include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -16,7 +17,7 @@ constexpr uint32_t kMaxBackoffCount = 4;
 
 Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeView& view,
                    std::shared_ptr<PeerLink> link, bool is_restarted,
-                   uint32_t repeated_failure_count)
+                   uint32_t repeated_failure_count, bool has_candidate_failed)
     : host_(host),
       grant_(grant),
       volume_(VolumeId{grant.volume()}),
@@ -25,6 +26,7 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeVie
       has_complete_member_(view.is_primary_complete || view.is_buddy_complete),
       initial_candidate_health_(link_->get_health()),
       was_link_lagging_(link_->is_lagging()),
+      has_candidate_failed_(has_candidate_failed),
       backoff_(std::min(repeated_failure_count, kMaxBackoffCount) * kAttemptTimeout),
       deadline_(start_time_ + kAttemptTimeout) {
   link_wait_.set_active(true);
@@ -85,9 +87,13 @@ void Proposal::advance() {
     const Duration extension =
         std::clamp(kCongestionFactor * link_->get_round_trip(), kAttemptTimeout, kMaxFailoverTime) -
         kAttemptTimeout;
-    if (is_worse || now >= deadline_ + extension + (may_be_queued ? backoff_ : 0s)) {
+    const bool is_moving = has_candidate_failed_ && is_tail_moving();
+    if (is_moving) deadline_ = now + kAttemptTimeout;
+    if ((is_worse && !is_moving) ||
+        now >= deadline_ + extension + (may_be_queued ? backoff_ : 0s)) {
       step_ = Step::kCandidateFailed;
-    } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
+    } else if (link_->get_session() != 0 && link_->get_session() != sent_session_ &&
+               !link_->has_queued_prepare(volume_)) {
       send_prepare();
     }
   }
@@ -104,27 +110,37 @@ void Proposal::advance() {
   }
 }
 
+// A further attempt would only start the same transfer again.
+bool Proposal::is_tail_moving() const {
+  const MonotonicTime now = host_.get_runtime().get_time();
+  return host_.get_store().find_copy(volume_)->tail_bytes > 0 && link_->get_session() != 0 &&
+         (link_->has_queued_prepare(volume_) || !link_->is_reachable() || link_->is_lagging()) &&
+         to_health(link_->get_condition()) <= Health::kDegraded &&
+         now < std::max(link_->get_last_receive_time(), start_time_) + 2 * kMaxDetectionTime &&
+         !is_bug_seeded("moving_prepare_is_abandoned");
+}
+
 void Proposal::send_prepare() {
   const CopyState& copy = *host_.get_store().find_copy(volume_);
   ProposedLog log = make_proposed_log(copy);
   if (is_bug_seeded("prepare_omits_attachment")) log.attachment = {};
   if (is_bug_seeded("prepare_omits_write_records")) log.attachment.write_records.clear();
-  sent_session_ = link_->get_session();
   const Sequence keep_through =
       is_bug_seeded("prepare_ignores_keep_through") ? 0 : grant_.keep_through();
-  link_->send(
-      Prepare{.volume = volume_,
-              .epoch = get_epoch(),
-              .start_sequence = start_sequence_,
-              .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
-              .is_other_member = static_cast<uint16_t>(grant_.is_other_member()),
-              .is_proposer_truncated = static_cast<uint16_t>(grant_.is_proposer_truncated()),
-              .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
-              .has_complete_member = static_cast<uint16_t>(has_complete_member_),
-              .restore_point = decode_restore_point(grant_),
-              .candidate_incarnation = grant_.candidate_incarnation(),
-              .write_record_count = count_write_records(log.attachment, log.tail)},
-      encode_prepare_payload(log.attachment, log.tail));
+  const Prepare prepare{
+      .volume = volume_,
+      .epoch = get_epoch(),
+      .start_sequence = start_sequence_,
+      .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
+      .is_other_member = static_cast<uint16_t>(grant_.is_other_member()),
+      .is_proposer_truncated = static_cast<uint16_t>(grant_.is_proposer_truncated()),
+      .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
+      .has_complete_member = static_cast<uint16_t>(has_complete_member_),
+      .restore_point = decode_restore_point(grant_),
+      .candidate_incarnation = grant_.candidate_incarnation(),
+      .write_record_count = count_write_records(log.attachment, log.tail)};
+  sent_session_ = link_->get_session();
+  link_->send_prepare(prepare, encode_prepare_payload(log.attachment, log.tail));
 }
 
 void Proposal::send_commit() {

@@ -28,7 +28,8 @@ class Proposal {
   };
 
   Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeView& view,
-           std::shared_ptr<PeerLink> link, bool is_restarted, uint32_t repeated_failure_count);
+           std::shared_ptr<PeerLink> link, bool is_restarted, uint32_t repeated_failure_count,
+           bool has_candidate_failed);
 
   Epoch get_epoch() const { return Epoch{grant_.epoch()}; }
   uint64_t get_attempt() const { return grant_.attempt(); }
@@ -49,6 +50,7 @@ class Proposal {
   void advance();
 
  private:
+  bool is_tail_moving() const;
   void send_prepare();
   void send_commit();
 
@@ -60,7 +62,9 @@ class Proposal {
   const bool has_complete_member_;
   const Health initial_candidate_health_;
   const bool was_link_lagging_;
-  const Duration backoff_;  // Added to the deadline on a congested link.
+  const bool
+      has_candidate_failed_;  // The controller has offered it again, so it knows no better one.
+  const Duration backoff_;    // Added to the deadline on a congested link.
   LinkWait link_wait_{*link_};
   UnreservedWindow::Flow unreserved_flow_{link_->get_unreserved_window()};
   Step step_ = Step::kPreparing;

@@ -18,6 +18,8 @@ class BlockReader {
   BlockReader(ReplicaHost& host, VolumeId volume, const VolumeView& view)
       : host_(host), volume_(volume), view_(view), queue_(host.get_disk_scheduler(), volume) {}
 
+  ReadQueue& get_queue() { return queue_; }
+
   // Calls callback(status, data). The status is kOk, kUnavailable, kWaitingForRepair, kDamaged or
   // kDamagedOnReachableCopies. `unstored` holds the blocks of this read's earlier repairs.
   template <typename Callback>

@@ -64,6 +64,12 @@ Buffer encode_status_runs(const std::vector<AllocationRun>& runs) {
   return Buffer::copy_from(std::as_bytes(std::span(encoded)));
 }
 
+auto take_front(auto& queue) {
+  auto front = std::move(queue.front());
+  queue.pop_front();
+  return front;
+}
+
 }  // namespace
 
 Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
@@ -128,8 +134,8 @@ void Primary::handle_store_progress() {
 }
 
 size_t Primary::count_requests() const {
-  return append_queue_.size() + held_requests_.size() + commit_queue_.size() + queries_.size() +
-         unconfirmed_replies_.size();
+  return append_queue_.size() + held_requests_.size() + commit_queue_.size() +
+         waiting_queries_.size() + queries_.size() + unconfirmed_replies_.size();
 }
 
 void Primary::poll() {
@@ -167,6 +173,8 @@ void Primary::refuse_all_requests() {
     });
   }
   refuse_requests(MonotonicTime::max(), ReplyStatus::kNotPrimary);
+  for (const auto& [number, query] : std::exchange(queries_, {}))
+    send_refusal(query.request, ReplyStatus::kNotPrimary);
 }
 
 ReplyStatus Primary::validate_request(const PendingRequest& request) {
@@ -375,13 +383,13 @@ bool Primary::try_append(PendingRequest& request) {
 
 bool Primary::try_answer_repetition(PendingRequest& request) {
   const ClientRequest& header = request.header;
-  if ((header.identity.is_repeated == 0 && header.identity.digest == 0) ||
-      !can_store_write_records(host_.get_store())) {
-    return false;
-  }
+  if (header.identity.is_repeated == 0 && header.identity.digest == 0) return false;
   const CopyState& copy = log_.get_copy();
-  const std::optional<AppliedRange> applied = find_applied_range(copy, header);
-  if (!applied && !ambiguity_detector_.is_write_ambiguous(get_writer(header), header)) return false;
+  std::optional<AppliedRange> applied = unconfirmed_writes_.find_attempt(header);
+  if (!applied) applied = find_applied_range(copy, header);
+  if (!applied && !(can_store_write_records(host_.get_store()) &&
+                    ambiguity_detector_.is_write_ambiguous(get_writer(header), header)))
+    return false;
   merge_cache_.release(header);
   barrier_.end_hold(header);
   if (!applied) {
@@ -428,6 +436,40 @@ void Primary::finish_request(CommitWaiter waiter) {
 }
 
 void Primary::start_query(Waiter waiter) {
+  waiting_queries_.push_back(std::move(waiter));
+  start_waiting_queries();
+}
+
+void Primary::start_waiting_queries() {
+  while (!waiting_queries_.empty() && !is_awaiting_read_turn_) {
+    const ClientRequest& header = waiting_queries_.front().request.header;
+    const uint64_t block_count = get_block_range(header).block_count;
+    const uint64_t size_bytes = header.operation == Operation::kRead
+                                    ? block_count * kBlockBytes
+                                    : DiskScheduler::estimate_index_bytes(block_count);
+    is_awaiting_read_turn_ =
+        !reader_.get_queue().check_turn(size_bytes, [this] { handle_read_turn(); });
+    if (!is_awaiting_read_turn_) run_query(take_front(waiting_queries_));
+  }
+}
+
+// The turn belongs to the volume, so it goes to the oldest query that still has a client.
+void Primary::handle_read_turn() {
+  is_awaiting_read_turn_ = false;
+  while (!waiting_queries_.empty()) {
+    Waiter waiter = take_front(waiting_queries_);
+    const PendingRequest& request = waiter.request;
+    const ReplyStatus status =
+        request.header.snapshots.selected != 0 ? ReplyStatus::kOk : gate_.check_request(request);
+    if (status == ReplyStatus::kOk) {
+      run_query(std::move(waiter));
+      return start_waiting_queries();
+    }
+    send_refusal(request, status);
+  }
+}
+
+void Primary::run_query(Waiter waiter) {
   const ClientRequest header = waiter.request.header;
   const BlockRange range = get_block_range(header);
   const uint64_t number = ++query_count_;
@@ -594,7 +636,7 @@ void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) 
   }
   std::erase_if(held_requests_, [&](const auto& held) { return try_refuse(held.request); });
   std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
-  std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second.request); });
+  std::erase_if(waiting_queries_, [&](const auto& waiter) { return try_refuse(waiter.request); });
   std::erase_if(unconfirmed_replies_,
                 [&](const auto& waiter) { return try_refuse(waiter.request); });
 }

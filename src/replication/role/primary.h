@@ -20,8 +20,9 @@ namespace buddy {
 // A write passes through the append queue, the log and the commit queue. A read first waits in the
 // commit queue for the uncommitted entries that overlap it. A reply that depends on no entry
 // of its own waits until the buddy has confirmed the epoch after the request's arrival. A request
-// that spends kServerHoldTimeout in these queues is refused. A write that needs spare space waits
-// in its client instead, where it delays no other request.
+// that spends kServerHoldTimeout in these queues is refused, which never duplicates work: a read
+// that the store has begun is not refused, and a repeated write waits for its first entry. A write
+// that needs spare space waits in its client instead, where it delays no other request.
 class Primary {
  public:
   // `view` outlives this object. See PrimaryLog for the other parameters.
@@ -102,6 +103,9 @@ class Primary {
   // Whether a limited key has used up its share of the queues.
   bool has_too_many_control_requests(const Principal& peer) const;
   void start_query(Waiter waiter);
+  void start_waiting_queries();
+  void handle_read_turn();
+  void run_query(Waiter waiter);
   void finish_query(uint64_t query_number, ReplyStatus status, Buffer payload);
   // Returns the sequence that must be committed before `query` is answered, or nothing if the log
   // is full.
@@ -140,7 +144,9 @@ class Primary {
   std::deque<PendingRequest> append_queue_;
   std::list<HeldRequest> held_requests_;
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
-  std::map<uint64_t, Waiter> queries_;     // Reading from the store.
+  std::deque<Waiter> waiting_queries_;     // For the volume's turn at the disk.
+  bool is_awaiting_read_turn_ = false;
+  std::map<uint64_t, Waiter> queries_;  // Reading from the store.
   uint64_t query_count_ = 0;
   std::optional<Sequence> reported_sequence_ = attachments_.get_sequence();  // See report_gateways.
   bool has_received_change_ = false;

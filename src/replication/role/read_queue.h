@@ -20,6 +20,18 @@ class ReadQueue {
 
   void set_class(DiskScheduler::Class work_class) { flow_.set_class(work_class); }
 
+  // Whether a query of `size_bytes` would start now. If not, `on_turn` runs later in its place, and
+  // the first query that it submits starts at once. The caller can thus still drop or replace it.
+  bool check_turn(uint64_t size_bytes, std::function<void()> on_turn) {
+    if (may_start(size_bytes)) return true;
+    waiting_queries_.push_back({size_bytes, [this, on_turn = std::move(on_turn)] {
+                                  has_turn_ = true;
+                                  on_turn();
+                                  has_turn_ = false;
+                                }});
+    return false;
+  }
+
   // Calls start(on_finished), where on_finished passes its argument to `callback`.
   template <typename Start, typename Callback>
   void submit(uint64_t size_bytes, Start start, Callback callback) {
@@ -31,7 +43,7 @@ class ReadQueue {
         callback(std::move(result));
       }));
     };
-    if (waiting_queries_.empty() && flow_.check_turn(size_bytes)) return run();
+    if (std::exchange(has_turn_, false) || may_start(size_bytes)) return run();
     waiting_queries_.push_back({size_bytes, std::move(run)});
   }
 
@@ -41,16 +53,22 @@ class ReadQueue {
     std::function<void()> run;
   };
 
+  bool may_start(uint64_t size_bytes) {
+    return waiting_queries_.empty() && flow_.check_turn(size_bytes);
+  }
+
   void start_queries() {
     while (!waiting_queries_.empty() && flow_.check_turn(waiting_queries_.front().size_bytes)) {
-      waiting_queries_.front().run();
+      const std::function<void()> run = std::move(waiting_queries_.front().run);
       waiting_queries_.pop_front();
+      run();
     }
   }
 
   DiskScheduler::Flow flow_;
   std::list<WaitingQuery> waiting_queries_;
   std::list<DiskScheduler::Permit> permits_;
+  bool has_turn_ = false;
   Lifetime lifetime_;
 };
 
