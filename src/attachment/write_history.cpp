@@ -70,12 +70,25 @@ bool overlaps_range(const WriteRecord& record, uint64_t offset_bytes, uint64_t e
   return record.offset_bytes < end_bytes && offset_bytes < record.get_end_bytes();
 }
 
+// RecordedAppend takes a record without a length for none.
+WriteRecord make_delivery_record(uint64_t generation, uint64_t number) {
+  return {.identity = {.number = number}, .generation = generation, .length_bytes = 1};
+}
+
+bool is_delivered(const WriteRecord& record, const WriteRecord& delivery) {
+  return record.identity.digest != 0 && record.generation == delivery.generation &&
+         record.identity.number < delivery.identity.number;
+}
+
 void apply_write_entry(AttachmentState& state, const AttachmentState& entry) {
   for (const WriteRecord& record : entry.write_records) add_record(state.write_records, record);
 }
 
 void apply_attach_entry(AttachmentState& state, const AttachmentState& entry) {
   std::vector<WriteRecord> records = std::move(state.write_records);
+  for (const WriteRecord& delivery : entry.write_records)
+    std::erase_if(records,
+                  [&](const WriteRecord& record) { return is_delivered(record, delivery); });
   if (!records.empty()) {
     const auto previous_table = decode_table(state.table).value_or(proto::AttachmentTable());
     const auto table = decode_table(entry.table).value_or(proto::AttachmentTable());

@@ -20,9 +20,14 @@ uint64_t get_writer_number(const proto::Attachment& attachment);
 
 bool overlaps_range(const WriteRecord& record, uint64_t offset_bytes, uint64_t end_bytes);
 
+// Says that the guest of `generation` has the replies to its writes below `number`.
+WriteRecord make_delivery_record(uint64_t generation, uint64_t number);
+bool is_delivered(const WriteRecord& record, const WriteRecord& delivery);
+
 // Applies the AttachmentState of a write or zeroing entry.
 void apply_write_entry(AttachmentState& state, const AttachmentState& entry);
-// Applies that of an attach entry, and drops the records of the clients that it ends.
+// Applies that of an attach entry, and drops the records of the clients that it ends. A record of
+// the entry is a delivery record.
 void apply_attach_entry(AttachmentState& state, const AttachmentState& entry);
 
 }  // namespace buddy

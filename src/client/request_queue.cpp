@@ -13,9 +13,11 @@ constexpr size_t kExtendedAdmissionCount = 16 * kMaxRequestsInFlight;
 // `earlier` is the last request that conflicts with `later`, whose timeout becomes that of
 // `earlier`.
 bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
-  // A record covers the earlier writes of its own stream, and a repetition may be skipped.
+  // A record covers the earlier writes of its own stream, and a repetition may be skipped or
+  // refused.
   return earlier.blocker_count > 0 && earlier.user == later.user &&
-         earlier.identity.stream == later.identity.stream && earlier.identity.is_repeated == 0 &&
+         earlier.identity.stream == later.identity.stream &&
+         earlier.identity.digest == later.identity.digest && earlier.identity.is_repeated == 0 &&
          later.identity.is_repeated == 0 && earlier.operation == Operation::kWrite &&
          later.operation == Operation::kWrite && earlier.offset_bytes == later.offset_bytes &&
          earlier.length_bytes == later.length_bytes &&

@@ -29,7 +29,7 @@ struct AttachmentState {
   uint64_t reservation = 0;
   RollbackOutcome rollback_outcome{};  // Of that reservation.
   Sequence rollback_snapshot = 0;      // Of the rollback that has begun and not ended, or 0.
-  // Oldest first. A write or zeroing entry has at most its own, and an attach entry none.
+  // Oldest first. An entry has at most one: see write_history.h.
   std::vector<WriteRecord> write_records;
 
   bool operator==(const AttachmentState&) const = default;

@@ -24,7 +24,9 @@ struct WriteIdentity {
   // The writer may still repeat an earlier write that this one overlaps.
   uint8_t follows_overlapping_write = 0;
   // The client has got an error for a write with this digest, so this one is a new write.
-  uint16_t is_digest_reported = 0;
+  uint8_t is_digest_reported = 0;
+  // With a digest: how many connections of the generation have broken, modulo 256.
+  uint8_t break_count = 0;
 };
 
 // A part of a write that is in the volume's log.

@@ -117,7 +117,7 @@ std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
 
 bool attach_write_record(LogEntry& entry, const WriteRecord& record) {
   entry.attachment.write_records.push_back(record);
-  return (entry.kind == EntryKind::kWrite || entry.kind == EntryKind::kZero) &&
+  return entry.kind != EntryKind::kSnapshot && entry.kind != EntryKind::kDamaged &&
          entry.attachment.write_records.size() == 1;
 }
 

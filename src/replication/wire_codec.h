@@ -17,7 +17,7 @@ namespace buddy {
 EntryHeader encode_entry_header(const LogEntry& entry);
 Buffer encode_entry_payload(const LogEntry& entry);
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data);
-// Returns false unless `entry` is a write or a zeroing without a record.
+// Returns false unless `entry` is a write, a zeroing or an attach without a record.
 [[nodiscard]] bool attach_write_record(LogEntry& entry, const WriteRecord& record);
 
 // It omits the write records.

@@ -367,7 +367,7 @@ void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
   CopyState& state = copy.state;
   for (; state.watermark < watermark && !state.tail.empty(); ++state.watermark) {
     const LogEntry& entry = state.tail.front();
-    apply_write_entry(state.attachment, entry.attachment);
+    if (changes_blocks(entry.kind)) apply_write_entry(state.attachment, entry.attachment);
     if (entry.kind == EntryKind::kAttach) {
       apply_attach_entry(state.attachment, entry.attachment);
     } else if (entry.kind == EntryKind::kSnapshot) {

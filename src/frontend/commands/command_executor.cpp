@@ -222,6 +222,7 @@ void CommandExecutor::submit_modification(const BlockCommand& command, uint64_t 
                         .length_bytes = length_bytes,
                         .is_deallocating = operation == BlockOperation::kDeallocate,
                         .identity = command.request.identity};
+  if (write.identity.digest != 0) write.identity.break_count = handle_.get_group().break_count;
   if (operation == BlockOperation::kWrite)
     write.data = command.payload.slice(command.split_bytes, length_bytes);
   handle_.get_volume().write_identified(std::move(write), std::move(callback));

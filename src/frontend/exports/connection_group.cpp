@@ -119,6 +119,7 @@ void ExportHandle::disconnect(const std::function<void()>& on_released) {
 void ExportHandle::handle_close() {
   if (std::erase(group_->connections, &connection_) == 0) return;
   group_->is_broken = true;
+  ++group_->break_count;
   if (group_->connections.empty()) groups_.finish_group(group_);
 }
 

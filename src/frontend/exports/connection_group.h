@@ -40,6 +40,7 @@ struct ConnectionGroup {
   std::vector<PeerConnection*> connections;
   // A connection has ended without a disconnect command of its guest, which may therefore return.
   bool is_broken = false;
+  uint8_t break_count = 0;  // See WriteIdentity.
   // A connection has moved to the gateway's next process, which ends the attachment.
   bool is_transferred = false;
   std::unique_ptr<RetriedChange> release;  // Only in kReleasing.

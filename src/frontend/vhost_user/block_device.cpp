@@ -183,7 +183,7 @@ void BlockDevice::submit_request(Request request) {
   }
   if (block.is_modification()) {
     block.identity = request.queue->get_write_identity(request.chain.head, context_.runtime);
-    block.identity.follows_overlapping_write = held_requests_.empty() ? 0 : 1;
+    if (!held_requests_.empty()) block.identity.follows_overlapping_write = 1;
   }
   if (free_tags_.empty()) {
     free_tags_.push_back(submitted_requests_.size());

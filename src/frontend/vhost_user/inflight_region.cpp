@@ -32,6 +32,7 @@ Result<uint64_t> get_region_bytes(const InflightDescription& description) {
 }  // namespace
 
 std::optional<std::vector<uint16_t>> InflightQueue::recover_heads(uint16_t used_index) {
+  region_->unstarted_queues.erase(header_);
   if (load_shared(header_->version) == 0 || is_bug_seeded("inflight_region_is_ignored")) {
     store_shared(header_->entry_count, entries_.size());
     store_shared(header_->used_index, used_index);
@@ -44,14 +45,11 @@ std::optional<std::vector<uint16_t>> InflightQueue::recover_heads(uint16_t used_
   std::vector<std::pair<uint64_t, uint16_t>> ordered_heads;
   for (size_t head = 0; head < entries_.size(); ++head) {
     const uint64_t order = load_shared(entries_[head].order);
-    // The servers may also have the record of a request that has completed.
-    next_order_ = std::max(next_order_, order + 1);
     if (load_shared(entries_[head].is_inflight) == 0) continue;
     ordered_heads.emplace_back(order, head);
     identities_[head] = {.number = order, .slot = load_shared(entries_[head].slot)};
-    slots_->reserve_slot(identities_[head].slot);
+    region_->slots.reserve_slot(identities_[head].slot);
   }
-  if (!ordered_heads.empty()) stream_ = load_shared(header_->stream);
   std::ranges::sort(ordered_heads);
   std::vector<uint16_t> heads;
   heads.reserve(ordered_heads.size());
@@ -60,24 +58,30 @@ std::optional<std::vector<uint16_t>> InflightQueue::recover_heads(uint16_t used_
 }
 
 void InflightQueue::mark_initialized() {
-  store_shared(header_->stream, stream_);
+  store_shared(header_->stream, region_->stream);
   store_shared(header_->version, kLayoutVersion);
 }
 
 void InflightQueue::record_start(uint16_t head, bool is_new) {
-  identities_[head] = {.number = next_order_++, .slot = is_new ? slots_->allocate_slot() : 0};
+  identities_[head] = {.number = region_->next_order++,
+                       .slot = is_new ? region_->slots.allocate_slot() : 0};
   store_shared(entries_[head].order, identities_[head].number);
   store_shared(entries_[head].slot, identities_[head].slot);
   store_shared(entries_[head].is_inflight, 1);
 }
 
+void InflightQueue::record_repetition(uint16_t head) {
+  if (std::exchange(identities_[head].is_repeated, 1) == 0) ++region_->repeated_count;
+}
+
 WriteIdentity InflightQueue::get_identity(uint16_t head, Runtime& runtime) {
-  if (stream_ == 0) {
-    stream_ = runtime.generate_random() | 1;
-    store_shared(header_->stream, stream_);
-  }
+  if (region_->stream == 0) region_->stream = runtime.generate_random() | 1;
+  store_shared(header_->stream, region_->stream);
   WriteIdentity identity = identities_[head];
-  if (identity.slot != 0) identity.stream = stream_;
+  if (identity.slot != 0) identity.stream = region_->stream;
+  // The queues take turns, so this write may overtake the repetition of an earlier one.
+  if (region_->repeated_count > 0 || !region_->unstarted_queues.empty())
+    identity.follows_overlapping_write = 1;
   return identity;
 }
 
@@ -88,7 +92,9 @@ void InflightQueue::begin_completion(uint16_t head) {
 void InflightQueue::finish_completion(uint16_t head, uint16_t used_index) {
   store_shared(entries_[head].is_inflight, 0);
   store_shared(header_->used_index, used_index);
-  slots_->release_slot(std::exchange(identities_[head].slot, 0));
+  const WriteIdentity identity = std::exchange(identities_[head], {});
+  region_->slots.release_slot(identity.slot);
+  region_->repeated_count -= identity.is_repeated;
 }
 
 Result<FileDescriptor> InflightRegion::create_file(InflightDescription& description) {
@@ -113,7 +119,7 @@ Result<> InflightRegion::map_file(GuestMemory& memory, const InflightDescription
   RETURN_IF_ERROR(mapping);
   description_ = description;
   mapping_ = std::move(*mapping);
-  reserve_inflight_slots();
+  load_state();
   return {};
 }
 
@@ -122,14 +128,19 @@ InflightQueue::Header* InflightRegion::get_header(uint32_t index) const {
                                                   index * get_queue_bytes(description_));
 }
 
-void InflightRegion::reserve_inflight_slots() {
-  slots_ = std::make_shared<SlotAllocator>();
+void InflightRegion::load_state() {
+  state_ = std::make_shared<RegionState>();
   for (uint32_t index = 0; index < description_.queue_count; ++index) {
     InflightQueue::Header* header = get_header(index);
     if (load_shared(header->version) == 0) continue;
     for (const auto& entry :
          std::span(reinterpret_cast<InflightQueue::Entry*>(header + 1), description_.queue_size)) {
-      if (load_shared(entry.is_inflight) != 0) slots_->reserve_slot(load_shared(entry.slot));
+      // The servers may also have the record of a request that has completed.
+      state_->next_order = std::max(state_->next_order, load_shared(entry.order) + 1);
+      if (load_shared(entry.is_inflight) == 0) continue;
+      state_->slots.reserve_slot(load_shared(entry.slot));
+      state_->unstarted_queues.insert(header);
+      if (state_->stream == 0) state_->stream = load_shared(header->stream);
     }
   }
 }
@@ -142,7 +153,7 @@ Result<InflightQueue> InflightRegion::get_queue(uint32_t index, uint32_t queue_s
   }
   InflightQueue::Header* header = get_header(index);
   return InflightQueue(*header, {reinterpret_cast<InflightQueue::Entry*>(header + 1), queue_size},
-                       slots_);
+                       state_);
 }
 
 }  // namespace buddy::vhost_user

@@ -6,6 +6,7 @@
 // whose unused fields hold what identifies each request to the servers.
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/slot_allocator.h"
@@ -19,7 +20,17 @@ namespace buddy::vhost_user {
 inline constexpr uint32_t kMaxQueueCount = 120;
 inline constexpr uint32_t kMaxQueueSize = 1024;
 
-// One queue's part. The front end can change it, so it is read only when the queue starts. Every
+// What the queues of a region share, so that their requests have one order.
+struct RegionState {
+  SlotAllocator slots;
+  uint64_t stream = 0;  // 0 until it is needed.
+  uint64_t next_order = 0;
+  // Those with requests in flight that have not started in this process.
+  std::set<const void*> unstarted_queues;
+  size_t repeated_count = 0;  // Of the other queues' requests in flight.
+};
+
+// One queue's part. The front end can change it, so it is read only at a start. Every
 // `head` is below the queue's size.
 class InflightQueue {
  public:
@@ -40,11 +51,10 @@ class InflightQueue {
 
   // Of a stopped queue. Call no method.
   InflightQueue() = default;
-  // `slots` is shared by the region's queues.
-  InflightQueue(Header& header, std::span<Entry> entries, std::shared_ptr<SlotAllocator> slots)
+  InflightQueue(Header& header, std::span<Entry> entries, std::shared_ptr<RegionState> region)
       : header_(&header),
         entries_(entries),
-        slots_(std::move(slots)),
+        region_(std::move(region)),
         identities_(entries.size()) {}
 
   // Returns the heads in flight, oldest first, or nothing before the first mark_initialized.
@@ -54,7 +64,7 @@ class InflightQueue {
   void mark_initialized();
   // Without `is_new`, another host has begun the request, under an identity that is unknown here.
   void record_start(uint16_t head, bool is_new);
-  void record_repetition(uint16_t head) { identities_[head].is_repeated = 1; }
+  void record_repetition(uint16_t head);
   WriteIdentity get_identity(uint16_t head, Runtime& runtime);
   // The used ring's index is raised between these two.
   void begin_completion(uint16_t head);
@@ -63,10 +73,8 @@ class InflightQueue {
  private:
   Header* header_ = nullptr;
   std::span<Entry> entries_;
-  std::shared_ptr<SlotAllocator> slots_;
+  std::shared_ptr<RegionState> region_;
   std::vector<WriteIdentity> identities_;  // By head, without the stream.
-  uint64_t stream_ = 0;
-  uint64_t next_order_ = 0;
 };
 
 class InflightRegion {
@@ -85,12 +93,12 @@ class InflightRegion {
 
  private:
   InflightQueue::Header* get_header(uint32_t index) const;
-  // A queue that starts first must not take the slot of a request of another.
-  void reserve_inflight_slots();
+  // A queue that starts first must not take the slot or the order of a request of another.
+  void load_state();
 
   InflightDescription description_;
   std::unique_ptr<SharedMapping> mapping_;
-  std::shared_ptr<SlotAllocator> slots_;
+  std::shared_ptr<RegionState> state_;
 };
 
 }  // namespace buddy::vhost_user

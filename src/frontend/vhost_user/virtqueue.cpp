@@ -101,7 +101,6 @@ std::optional<DescriptorChain> Virtqueue::take_chain(bool may_take_new) {
   while (!repeated_heads_.empty()) {
     const uint16_t head = repeated_heads_.front();
     repeated_heads_.pop_front();
-    inflight_record_.record_repetition(head);
     Result<DescriptorChain> chain = read_descriptor_chain(memory_, descriptors_, head);
     if (chain) return std::move(*chain);
     remove_inflight_head(head);
@@ -150,7 +149,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_new_chain() {
 void Virtqueue::repeat_inflight_chains() {
   repeated_heads_.clear();
   for (size_t head = 0; head < arrival_numbers_.size(); ++head) {
-    if (arrival_numbers_[head] != 0) repeated_heads_.push_back(head);
+    if (arrival_numbers_[head] != 0) repeat_chain(head);
   }
   std::ranges::sort(repeated_heads_, {}, [this](uint16_t head) { return arrival_numbers_[head]; });
 }

@@ -57,7 +57,10 @@ class Virtqueue {
   // for the next. After a malformed request, the queue takes no new one until it is started again.
   std::optional<DescriptorChain> take_chain(bool may_take_new);
   // Have take_chain return requests in flight again, the second in their original order.
-  void repeat_chain(uint16_t head) { repeated_heads_.push_back(head); }
+  void repeat_chain(uint16_t head) {
+    inflight_record_.record_repetition(head);
+    repeated_heads_.push_back(head);
+  }
   void repeat_inflight_chains();
   // `head` is in flight.
   WriteIdentity get_write_identity(uint16_t head, Runtime& runtime) {

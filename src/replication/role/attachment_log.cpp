@@ -53,6 +53,12 @@ void AttachmentLog::append_table(const proto::AttachmentTable& table) {
   append_state(std::move(state));
 }
 
+void AttachmentLog::append_records(std::vector<WriteRecord> records) {
+  LogEntry entry{.kind = EntryKind::kAttach, .attachment = state_};
+  entry.attachment.write_records = std::move(records);
+  sequence_ = log_.append(std::move(entry));
+}
+
 void AttachmentLog::append_state(AttachmentState state) {
   load_state(std::move(state));
   sequence_ = log_.append({.kind = EntryKind::kAttach, .attachment = state_});

@@ -33,6 +33,8 @@ class AttachmentLog {
   bool can_append() const;
   // Keeps the rest of the state.
   void append_table(const proto::AttachmentTable& table);
+  // Changes nothing else.
+  void append_records(std::vector<WriteRecord> records);
   void append_state(AttachmentState state);
 
  private:

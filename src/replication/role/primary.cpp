@@ -95,7 +95,7 @@ void Primary::handle_request(PendingRequest request) {
   }
   if (request.header.delivered_number != 0 && request.header.generation != 0 &&
       gate_.check_access(request) == ReplyStatus::kOk) {
-    ambiguity_detector_.record_delivery(request.header);
+    record_delivery(request.header);
   }
   if (is_control_operation(request.header.operation))
     return handle_control_request(std::move(request));
@@ -521,11 +521,29 @@ std::optional<Sequence> Primary::log_foreign_read(const ClientRequest& query) {
   if (write == 0 || is_bug_seeded("foreign_read_is_not_logged")) return 0;
   if (write > attachments_.get_sequence()) {
     if (!attachments_.can_append()) return std::nullopt;
-    const bool is_reported = reported_sequence_ == attachments_.get_sequence();
-    attachments_.append_table(attachments_.get_table());
-    if (is_reported) reported_sequence_ = attachments_.get_sequence();
+    append_unchanged_table({});
   }
   return attachments_.get_sequence();
+}
+
+void Primary::append_unchanged_table(std::vector<WriteRecord> records) {
+  const bool is_reported = reported_sequence_ == attachments_.get_sequence();
+  attachments_.append_records(std::move(records));
+  if (is_reported) reported_sequence_ = attachments_.get_sequence();
+}
+
+// A busy client tells each later primary with its next request, and an idle one does not.
+void Primary::record_delivery(const ClientRequest& request) {
+  ambiguity_detector_.record_delivery(request);
+  if (request.operation != Operation::kAnnounceReader) return;
+  const WriteRecord delivery = make_delivery_record(request.generation, request.delivered_number);
+  const auto is_obsolete = [&](const WriteRecord& record) {
+    return is_delivered(record, delivery);
+  };
+  if (std::ranges::any_of(log_.get_copy().attachment.write_records, is_obsolete) &&
+      attachments_.can_append()) {
+    append_unchanged_table({delivery});
+  }
 }
 
 void Primary::send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload) {

@@ -110,6 +110,9 @@ class Primary {
   // Returns the sequence that must be committed before `query` is answered, or nothing if the log
   // is full.
   std::optional<Sequence> log_foreign_read(const ClientRequest& query);
+  // Requires attachments_.can_append().
+  void append_unchanged_table(std::vector<WriteRecord> records);
+  void record_delivery(const ClientRequest& request);
   void send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload);
   void send_confirmed_replies();
   void send_refusal(const PendingRequest& request, ReplyStatus status);

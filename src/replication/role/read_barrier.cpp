@@ -7,7 +7,8 @@
 namespace buddy {
 namespace {
 
-// Blocks that share a bucket only cause needless refusals and holds.
+// Blocks that share a bucket cause one needless refusal, of a write that is older than these.
+constexpr size_t kRecentRequestCount = 1024;
 constexpr uint64_t kBucketBlocks = 16;
 constexpr uint64_t kBucketCount = 2048;
 
@@ -18,14 +19,14 @@ struct BucketRange {
         count(std::min(divide_rounding_up(range.get_end_block(), kBucketBlocks) - first,
                        kBucketCount)) {}
 
-  bool contains(uint64_t bucket) const { return (bucket - first) % kBucketCount < count; }
-  bool overlaps(const BucketRange& other) const {
-    return contains(other.first) || other.contains(first);
-  }
-
   uint64_t first;
   uint64_t count;
 };
+
+bool overlaps_request(ByteRange range, const ClientRequest& request) {
+  return range.offset_bytes < request.offset_bytes + request.length_bytes &&
+         request.offset_bytes < range.get_end_bytes();
+}
 
 }  // namespace
 
@@ -35,12 +36,14 @@ bool ReadBarrier::must_hold_request(const ClientRequest& request, uint64_t hold_
   std::erase_if(holds_, [now](const Hold& hold) { return now >= hold.deadline; });
   const bool is_write = is_modification(request.operation);
   // Refused writes return in the order of their holds, so no two wait for each other.
-  if (const auto own_hold = find_hold(request); is_write && own_hold != holds_.end())
+  const auto own_hold = is_write ? find_hold(request) : holds_.end();
+  if (own_hold != holds_.end()) {
     hold_count = std::min(hold_count, own_hold->number);
-  const BucketRange buckets(get_block_range(request));
+    own_hold->deadline = now + kHoldTimeout;
+  }
   return std::ranges::any_of(holds_, [&](const Hold& hold) {
     return hold.number <= hold_count && !(is_write && hold.generation == request.generation) &&
-           BucketRange(hold.range).overlaps(buckets);
+           overlaps_request(hold.range, request);
   });
 }
 
@@ -53,6 +56,12 @@ void ReadBarrier::record_request(const ClientRequest& request,
     return std::ranges::count(writable_generations, entry.first) == 0;
   });
   ++read_count_;
+  if (recent_requests_.size() == kRecentRequestCount) recent_requests_.pop_front();
+  recent_requests_.push_back({generation, {request.offset_bytes, request.length_bytes}});
+  for (Hold& hold : holds_) {
+    if (hold.generation != generation && overlaps_request(hold.range, request))
+      hold.read_count = read_count_;
+  }
   const BucketRange buckets(get_block_range(request));
   for (const uint64_t writer : writable_generations) {
     // The connection number orders the requests of one generation.
@@ -63,19 +72,39 @@ void ReadBarrier::record_request(const ClientRequest& request,
   }
 }
 
-bool ReadBarrier::check_write(const ClientRequest& write) {
+bool ReadBarrier::is_outdated(const ClientRequest& write) {
   const auto last_reads = last_reads_.find(write.generation);
-  if (last_reads == last_reads_.end() || is_bug_seeded("write_ignores_later_read")) return true;
+  if (last_reads == last_reads_.end()) return false;
   const BucketRange buckets(get_block_range(write));
-  bool is_outdated = false;
-  for (uint64_t index = 0; index < buckets.count; ++index)
-    is_outdated |= last_reads->second[(buckets.first + index) % kBucketCount] > write.read_count;
-  if (!is_outdated) return true;
+  bool has_later_request = false;
+  for (uint64_t index = 0; index < buckets.count; ++index) {
+    has_later_request |=
+        last_reads->second[(buckets.first + index) % kBucketCount] > write.read_count;
+  }
+  if (!has_later_request) return false;
+  const uint64_t later_count = read_count_ - write.read_count;
+  if (later_count > recent_requests_.size()) {
+    const auto hold = find_hold(write);
+    return hold == holds_.end() || hold->read_count > write.read_count;
+  }
+  return std::any_of(recent_requests_.end() - static_cast<ptrdiff_t>(later_count),
+                     recent_requests_.end(), [&](const RecentRequest& other) {
+                       return other.generation != write.generation &&
+                              overlaps_request(other.range, write);
+                     });
+}
+
+bool ReadBarrier::check_write(const ClientRequest& write) {
+  if (!is_outdated(write) || is_bug_seeded("write_ignores_later_read")) return true;
   const MonotonicTime deadline = runtime_.get_time() + kHoldTimeout;
   if (const auto hold = find_hold(write); hold != holds_.end()) {
     hold->deadline = deadline;
   } else if (holds_.size() < kMaxRequestsInFlight) {
-    holds_.push_back({++hold_count_, write.generation, get_block_range(write), deadline});
+    holds_.push_back({++hold_count_,
+                      write.generation,
+                      {write.offset_bytes, write.length_bytes},
+                      deadline,
+                      read_count_});
   }
   return false;
 }
@@ -85,10 +114,9 @@ void ReadBarrier::end_hold(const ClientRequest& write) {
 }
 
 std::vector<ReadBarrier::Hold>::iterator ReadBarrier::find_hold(const ClientRequest& write) {
-  const BlockRange range = get_block_range(write);
   return std::ranges::find_if(holds_, [&](const Hold& hold) {
-    return hold.generation == write.generation && hold.range.first_block == range.first_block &&
-           hold.range.block_count == range.block_count;
+    return hold.generation == write.generation && hold.range.offset_bytes == write.offset_bytes &&
+           hold.range.length_bytes == write.length_bytes;
   });
 }
 

@@ -11,6 +11,7 @@
 // A refusal holds the later overlapping requests until the write returns, so that a busy client
 // cannot starve it.
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -45,9 +46,18 @@ class ReadBarrier {
   struct Hold {
     uint64_t number = 0;
     uint64_t generation = 0;
-    BlockRange range;
+    ByteRange range;
     MonotonicTime deadline;
+    // At least the number of the last overlapping request of another generation.
+    uint64_t read_count = 0;
   };
+
+  struct RecentRequest {
+    uint64_t generation = 0;
+    ByteRange range;
+  };
+
+  bool is_outdated(const ClientRequest& write);
 
   std::vector<Hold>::iterator find_hold(const ClientRequest& write);
 
@@ -56,6 +66,8 @@ class ReadBarrier {
   uint64_t hold_count_ = 0;
   // By writable generation and bucket: the number of the last request of another generation.
   std::map<uint64_t, std::vector<uint64_t>> last_reads_;
+  // The requests with the latest numbers, whose ranges are exact.
+  std::deque<RecentRequest> recent_requests_;
   std::vector<Hold> holds_;
 };
 

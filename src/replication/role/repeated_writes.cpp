@@ -13,6 +13,7 @@ namespace {
 void visit_records(const CopyState& copy, auto visit) {
   for (const WriteRecord& record : copy.attachment.write_records) visit(record, copy.watermark);
   for (const LogEntry& entry : copy.tail) {
+    if (entry.kind == EntryKind::kAttach) continue;
     for (const WriteRecord& record : entry.attachment.write_records) visit(record, entry.sequence);
   }
 }
@@ -64,9 +65,10 @@ void AmbiguityDetector::record_delivery(const ClientRequest& request) {
   number = std::max(number, request.delivered_number);
 }
 
-bool AmbiguityDetector::is_delivered(const WriteRecord& record) const {
+bool AmbiguityDetector::is_known_delivered(const WriteRecord& record) const {
   const auto number = delivered_numbers_.find(record.generation);
-  return number != delivered_numbers_.end() && record.identity.number < number->second;
+  return number != delivered_numbers_.end() &&
+         is_delivered(record, make_delivery_record(number->first, number->second));
 }
 
 bool AmbiguityDetector::is_write_ambiguous(const proto::Attachment& writer,
@@ -74,9 +76,13 @@ bool AmbiguityDetector::is_write_ambiguous(const proto::Attachment& writer,
   const WriteIdentity& identity = write.identity;
   if (writer.role() != proto::Attachment::SHARED_WRITER) return false;
   if (identity.stream == 0) return identity.is_repeated != 0;
-  // A renewed generation continues its client's connection.
-  if (identity.digest == 0 || identity.is_digest_reported != 0 || writer.renewed_generation() != 0)
-    return false;
+  if (identity.digest == 0 || identity.is_digest_reported != 0) return false;
+  // A renewed generation continues its client's connections.
+  const auto precedes_break = [&](const WriteRecord& record) {
+    return record.generation == write.generation
+               ? record.identity.break_count != identity.break_count
+               : writer.renewed_generation() == 0;
+  };
   const uint64_t number = get_writer_number(writer);
   bool has_original = false;
   bool is_ambiguous = false;
@@ -84,7 +90,7 @@ bool AmbiguityDetector::is_write_ambiguous(const proto::Attachment& writer,
     if (!overlaps_range(record, write.offset_bytes, write.offset_bytes + write.length_bytes))
       return;
     const bool is_original = record.writer == number && record.identity.digest == identity.digest &&
-                             record.generation != write.generation && !is_delivered(record);
+                             precedes_break(record) && !is_known_delivered(record);
     is_ambiguous |=
         is_original ? record.is_overwritten != 0 : has_original && record.writer != number;
     has_original |= is_original;

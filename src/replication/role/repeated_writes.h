@@ -42,11 +42,10 @@ class AmbiguityDetector {
   bool is_write_ambiguous(const proto::Attachment& writer, const ClientRequest& write) const;
 
  private:
-  bool is_delivered(const WriteRecord& record) const;
+  bool is_known_delivered(const WriteRecord& record) const;
 
   const CopyState& copy_;
-  // ClientRequest::delivered_number by generation. The log does not hold them, so a later primary
-  // may find more writes ambiguous.
+  // ClientRequest::delivered_number by generation. Only that of an idle client enters the log.
   std::map<uint64_t, uint64_t> delivered_numbers_;
 };
 

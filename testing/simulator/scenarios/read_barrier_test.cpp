@@ -104,6 +104,26 @@ TEST_F(ReadBarrierTest, ContinuousReadersStarveNoDistantWriter) {
   }
 }
 
+TEST_F(ReadBarrierTest, WriterOfAnotherRangeCostsNoRoundTrip) {
+  constexpr Duration kDelay = 10ms;
+  for (const SimulatedServer& server : cluster->get_servers())
+    get_network().get_link(*writer_host, server.get_host()).conditions = {.minimum_delay = kDelay,
+                                                                          .maximum_delay = kDelay};
+  reader = add_shared_writer();
+  std::function<void(uint64_t)> write_continuously = [&](uint64_t offset_bytes) {
+    reader->write(offset_bytes, make_block('o'),
+                  [&, offset_bytes](const Result<>&) { write_continuously(offset_bytes); });
+  };
+  write_continuously(kOffsetBytes + kBlockBytes);
+  write_continuously(kOffsetBytes + 128 * kMiB);
+  for (int index = 0; index < 20; ++index) {
+    const Duration start_time = cluster->get_world().get_time();
+    ASSERT_TRUE(write_block(writer, 'w'));
+    EXPECT_LT(cluster->get_world().get_time() - start_time, 2 * kDelay);
+  }
+  reader.reset();
+}
+
 TEST_F(ReadBarrierTest, SharedWritersThatReadOneBlockBothProgress) {
   reader = add_shared_writer();
   int write_count = 0;

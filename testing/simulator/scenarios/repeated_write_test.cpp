@@ -174,6 +174,7 @@ TEST_F(RepeatedWriteTest, WriteWhoseReplyWasDeliveredIsNotRepeated) {
   ASSERT_TRUE(write_identified(first, write));
   first.handle->confirm_delivery(/*is_idle=*/true);
   ASSERT_TRUE(write_block(add_writer("second").handle, 'b'));
+  fail_primary();
   reopen_token(first);
   EXPECT_TRUE(write_identified(first, write));
   EXPECT_EQ(read_block(first.handle), 'a');
