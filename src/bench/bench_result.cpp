@@ -79,13 +79,24 @@ Json encode_listed_stalls(const BenchResult& result) {
   return stalls;
 }
 
-Json encode_resume_times(const BenchResult& result) {
-  Json times = Json::object();
+// By volume name, in milliseconds. Omits the volumes whose `field` is zero.
+Json encode_durations(const BenchResult& result, Duration VolumeResult::*field) {
+  // Unlike Json, this type inserts a key in logarithmic time.
+  nlohmann::json durations = nlohmann::json::object();
   for (const VolumeResult& volume : result.volumes) {
-    if (volume.resume_time == 0s) continue;
-    times[volume.name] = std::chrono::ceil<std::chrono::milliseconds>(volume.resume_time).count();
+    if (volume.*field == 0s) continue;
+    durations[volume.name] = std::chrono::ceil<std::chrono::milliseconds>(volume.*field).count();
   }
-  return times;
+  return durations;
+}
+
+std::string format_longest_duration(const char* title, const BenchResult& result,
+                                    Duration VolumeResult::*field) {
+  const auto longest = std::ranges::max_element(result.volumes, {}, field);
+  if (longest == result.volumes.end() || (*longest).*field == 0s)
+    return fmt::format("{:<20} none\n", title);
+  return fmt::format("{:<20} {:.1f} ms ({})\n", title, to_milliseconds((*longest).*field),
+                     longest->name);
 }
 
 std::string format_latency_row(const char* title, const LatencyHistogram& histogram,
@@ -146,26 +157,29 @@ std::string format_bench_json(const BenchResult& result) {
   for (size_t index = 0; index < LatencyHistogram::kBucketCount; ++index) {
     bucket_bounds.push_back(LatencyHistogram::get_upper_bound(index) / 1us);
   }
-  const Json document = {{"format_version", kResultFormatVersion},
-                         {"start_time", result.start_unix_seconds},
-                         {"duration_seconds", to_seconds(result.duration)},
-                         {"reads", encode_latencies(result.read_latencies, result.duration)},
-                         {"writes", encode_latencies(result.write_latencies, result.duration)},
-                         {"send_delays", encode_latencies(result.send_delays, result.duration)},
-                         {"client_waits", encode_latencies(result.client_waits, result.duration)},
-                         {"bytes_per_second", get_rate(result.transferred_bytes, result.duration)},
-                         {"skipped_count", result.skipped_count},
-                         {"unfinished_count", result.unfinished_count},
-                         {"verified_bytes", result.verified_bytes},
-                         {"wrong_reads", encode_failures(result.wrong_reads)},
-                         {"lost_writes", encode_failures(result.lost_writes)},
-                         {"client_errors", encode_failures(result.client_errors)},
-                         {"bucket_bounds_microseconds", bucket_bounds},
-                         {"sample_seconds", to_seconds(result.sample_interval)},
-                         {"timeline", encode_timeline(result)},
-                         {"long_stalls", encode_listed_stalls(result)},
-                         {"resume_ms", encode_resume_times(result)},
-                         {"volumes", encode_volumes(result)}};
+  const Json document = {
+      {"format_version", kResultFormatVersion},
+      {"start_time", result.start_unix_seconds},
+      {"duration_seconds", to_seconds(result.duration)},
+      {"reads", encode_latencies(result.read_latencies, result.duration)},
+      {"writes", encode_latencies(result.write_latencies, result.duration)},
+      {"send_delays", encode_latencies(result.send_delays, result.duration)},
+      {"client_waits", encode_latencies(result.client_waits, result.duration)},
+      {"bytes_per_second", get_rate(result.transferred_bytes, result.duration)},
+      {"skipped_count", result.skipped_count},
+      {"unfinished_count", result.unfinished_count},
+      {"verified_bytes", result.verified_bytes},
+      {"wrong_reads", encode_failures(result.wrong_reads)},
+      {"lost_writes", encode_failures(result.lost_writes)},
+      {"client_errors", encode_failures(result.client_errors)},
+      {"bucket_bounds_microseconds", bucket_bounds},
+      {"sample_seconds", to_seconds(result.sample_interval)},
+      {"timeline", encode_timeline(result)},
+      {"long_stalls", encode_listed_stalls(result)},
+      {"resume_ms", encode_durations(result, &VolumeResult::resume_time)},
+      {"longest_wait_ms", encode_durations(result, &VolumeResult::longest_wait)},
+      {"full_backlog_ms", encode_durations(result, &VolumeResult::longest_full_backlog)},
+      {"volumes", encode_volumes(result)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -185,6 +199,8 @@ std::string format_bench_summary(const BenchResult& result) {
                         to_milliseconds(slowest->longest_stall), slowest->name,
                         to_seconds(slowest->stall_start));
   }
+  text += format_longest_duration("  request's wait", result, &VolumeResult::longest_wait);
+  text += format_longest_duration("  full backlog", result, &VolumeResult::longest_full_backlog);
   text += fmt::format("{:<20} {:.1f} MiB\n", "final verification",
                       static_cast<double>(result.verified_bytes) / kMiB);
   text += fmt::format("{:<20} {}\n", "skipped requests", result.skipped_count);

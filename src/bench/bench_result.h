@@ -35,7 +35,10 @@ struct StallInterval {
 struct VolumeResult {
   std::string name;
   bool is_affected = false;
-  // The longest wait of a request, and when it began, as an offset from the start of the load.
+  Duration longest_wait{};  // Of one request or probe.
+  // From a skipped request until the backlog had halved.
+  Duration longest_full_backlog{};
+  // The greater of these two, and when it began, as an offset from the start of the load.
   Duration longest_stall{};
   Duration stall_start{};
   // Those of at least kMinListedStall, in order. Overlapping ones are merged.

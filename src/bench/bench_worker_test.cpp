@@ -205,6 +205,19 @@ TEST_F(BenchWorkerTest, CapsBacklogAndMeasuresStallFromIntendedTime) {
   EXPECT_EQ(result_.timeline[4].stalled_volume_count, 0);
 }
 
+TEST_F(BenchWorkerTest, ReportsRequestWaitAndFullBacklogSeparately) {
+  faults_.latency = 100ms;
+  options_.traffic.pattern = AccessPattern::kSequential;
+  run_worker(2000);
+  const VolumeResult& volume = result_.volumes.at(0);
+  EXPECT_GE(volume.longest_wait, faults_.latency);
+  EXPECT_LT(volume.longest_wait, 1s);
+  EXPECT_GT(volume.longest_full_backlog, options_.duration - 1s);
+  EXPECT_EQ(volume.longest_stall, volume.longest_full_backlog);
+  EXPECT_TRUE(format_bench_json(result_).find(
+                  fmt::format(R"("full_backlog_ms":{{"{}":)", volume.name)) != std::string::npos);
+}
+
 TEST_F(BenchWorkerTest, HotBlockDoesNotStallSmallVolume) {
   faults_.latency = 6ms;
   run_worker(kMaxVolumeRequestsPerSecond);

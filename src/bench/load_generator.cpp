@@ -169,10 +169,7 @@ void LoadGenerator::handle_completion(VolumeLoad& load, const BenchRequest& requ
   --outstanding_count_;
   record_latency(load, request, now);
   // An overflow lasts until the volume has caught up, not just until one slot is free.
-  if (load.overflow_time && load.volume->get_outstanding_count() <= kMaxVolumeBacklog / 2) {
-    record_stall(load, *load.overflow_time, now);
-    load.overflow_time.reset();
-  }
+  if (load.volume->get_outstanding_count() <= kMaxVolumeBacklog / 2) finish_overflow(load, now);
   if (is_draining_) {
     timer_->start(outstanding_count_ > 0 ? options_.completion_timeout : Duration::zero());
   } else if (options_.queue_depth > 0 && request.kind != RequestKind::kProbe && now < end_time_) {
@@ -183,8 +180,10 @@ void LoadGenerator::handle_completion(VolumeLoad& load, const BenchRequest& requ
 void LoadGenerator::record_latency(VolumeLoad& load, const BenchRequest& request,
                                    MonotonicTime now) {
   const Duration latency = now - request.intended_time;
-  record_stall(load, latency >= kMinSlowProbeLatency ? request.stall_origin : request.intended_time,
-               now);
+  const MonotonicTime start_time =
+      latency >= kMinSlowProbeLatency ? request.stall_origin : request.intended_time;
+  load.result.longest_wait = std::max(load.result.longest_wait, now - start_time);
+  record_stall(load, start_time, now);
   if (request.is_fault_probe) {
     load.result.resume_time = std::max(load.result.resume_time, now - request.stall_origin);
   }
@@ -196,6 +195,14 @@ void LoadGenerator::record_latency(VolumeLoad& load, const BenchRequest& request
     TimelineSample& sample = result_.timeline[get_sample_index(request.intended_time)];
     sample.write_latencies[load.result.is_affected ? 1 : 0].record(latency);
   }
+}
+
+void LoadGenerator::finish_overflow(VolumeLoad& load, MonotonicTime now) {
+  if (!load.overflow_time) return;
+  load.result.longest_full_backlog =
+      std::max(load.result.longest_full_backlog, now - *load.overflow_time);
+  record_stall(load, *load.overflow_time, now);
+  load.overflow_time.reset();
 }
 
 void LoadGenerator::record_stall(VolumeLoad& load, MonotonicTime start, MonotonicTime end) {
@@ -229,7 +236,7 @@ void LoadGenerator::finish_load(MonotonicTime now) {
     for (const BenchRequest& request : load.volume->abandon_requests()) {
       record_latency(load, request, now);
     }
-    if (load.overflow_time) record_stall(load, *load.overflow_time, now);
+    finish_overflow(load, now);
     result_.volumes.push_back(std::move(load.result));
   }
   on_finished_();

@@ -59,6 +59,7 @@ class LoadGenerator {
   void submit_request(VolumeLoad& load, const BenchRequest& request);
   void handle_completion(VolumeLoad& load, const BenchRequest& request);
   void record_latency(VolumeLoad& load, const BenchRequest& request, MonotonicTime now);
+  void finish_overflow(VolumeLoad& load, MonotonicTime now);
   void record_stall(VolumeLoad& load, MonotonicTime start, MonotonicTime end);
   size_t get_sample_index(MonotonicTime time) const;
   void finish_load(MonotonicTime now);
