@@ -20,7 +20,7 @@ Simulator, on a busy 32-core machine. The cells have the median and the worst of
 | --- | --- | --- |
 | 64 small writes; the round trip rises to 0.3 s | 1.2; 1.2 | 0.6; 0.6 |
 | To 1.1 s | 70; 70 | 2.2; 2.2 |
-| To 2.5 s | 71; 71 | 9.5; 9.5 |
+| To 2.5 s | 71; 71 | 12.5 in one seed |
 | The round trip varies from 0.2 to 0.9 s | 2.8; 3.8 | 2.8; 3.7 |
 | Large writes at 10 MiB/s; it rises to 10 ms | 5.7; 5.7 | 1.1; **5.7** in 2 seeds |
 | To 50 ms | 10.0; 10.0 | 1.2; 1.2 |
@@ -28,10 +28,10 @@ Simulator, on a busy 32-core machine. The cells have the median and the worst of
 | Failover to a buddy at 5 ms | 6.0; 6.0 | 0.46; 0.47 |
 | At 20 ms | 9.8; 9.8 | 0.85; 0.92 |
 | Quiet volumes while minimum rates exceed the link | 2.1; 6.1 | 0.17; 0.27 |
-| `OverloadOfEveryMachineEndsWithItsCause`, 12 seeds | 6 failed | 0 failed |
+| `OverloadOfEveryMachineEndsWithItsCause`, 12 seeds | 6 failed | **9 failed** |
 | `BurstOnSaturatedNetworkCausesNoReconfiguration` | 1 failed | 1 failed |
 
-The other fairness, storm, low-bandwidth and stall-bound scenarios ran on 8 seeds before the last changes to the rules for a loss and a new epoch. None failed more often. The heal tests ran only
+The table's other rows are from before the last attempt below, after which each ran on one seed and kept its limit. The other fairness, storm, low-bandwidth and stall-bound scenarios ran on 8 seeds before the last changes to the rules for a loss and a new epoch. None failed more often. The heal tests ran only
 on their own seeds. The committed test of large writes uses 20 MiB/s, since the two bad seeds remain open.
 
 ## Attempts
@@ -50,7 +50,8 @@ on their own seeds. The committed test of large writes uses 20 MiB/s, since the 
 | It accepts only after 20 s | With real processes, a request still took 34 s. TCP needs two round trips at first, so the first decrease seems to work |
 | **It accepts at once, but only every 20 s** | 8.9 s in one run, and 16 s in another |
 | A slow attempt that succeeds is no loss | The best for a longer path: 16 s with BBR and 7.1 s with CUBIC. But quiet volumes then keep more requests on starved hosts, and 10 of 12 seeds of that scenario failed |
-| **A loss counts 2 s beyond the accepted delay** | 0 of those 12 failed. With real processes, 20 s with BBR and 14 s with CUBIC |
+| A loss counts 2 s beyond the accepted delay, and an attempt is overdue 1 s beyond the latest network time | 0 of those 12 failed. With real processes, 20 s with BBR and 14 s with CUBIC. But `BurstOnSaturatedNetworkCausesNoReconfiguration` failed on its seed 284, also without any trial |
+| **Both count beyond the accepted delay** | That seed passes, and 9 of the 12 fail. The known miss with an initial delay rose from 8 to 17 s. The former row is better if that seed's cause is found |
 
 ## The kernel's part
 

@@ -22,7 +22,7 @@ constexpr Duration kOverloadQueueDelay = 100ms;
 // fault.
 constexpr int kServerTimeDivisor = 8;
 static_assert(2 * kServerTimeDivisor * kOverloadQueueDelay < kMaxDetectionTime);
-// For an attempt, it counts beyond the latest network time.
+// For an attempt, it counts beyond the delay of a longer path.
 constexpr Duration kOverdueLatency = 1s;
 // An attempt that outlasts every failover may be in a queue that its repetitions would keep full.
 // It counts beyond the delay of a longer path.
@@ -125,7 +125,9 @@ void FlowControl::remove_attempt(RequestPart& part) {
 }
 
 void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) {
-  if (part.charged_bytes == 0 || now <= part.send_time + network_time_ + kOverdueLatency) return;
+  if (part.charged_bytes == 0 ||
+      now <= part.send_time + overload_window_.get_path_delay() + kOverdueLatency)
+    return;
   remove_attempt(part);
   overload_window_.handle_overdue_attempt();
   if (part.operation == Operation::kWrite) overdue_write_bytes_ += get_charge_bytes(part);

@@ -7,7 +7,7 @@ for 8.2 s, and a write of 1 MiB took 5.5 s in a failover on links of 150 ms. Min
 
 **Fix.** A delay that a decrease does not lower is the path's. [The decision](../../decisions/queue-or-path.md) has the rules, the numbers and the failed attempts.
 
-**Rerun,** once each. The failover's longest write took 0.2 s, and the write of 1 MiB 3.8 s, both before the last change to the rule for a loss. At 1.1 s the longest request took 20 s, so that case is only better.
+**Rerun,** once each. The failover's longest write took 0.2 s, and the write of 1 MiB 3.8 s, both before the last change to the rule for a loss. At 1.1 s the longest request took 20 s, before the last change to the rule for an overdue attempt. So that case is only better.
 
 **Cost.** A volume with a backlog of over 2 s has no minimum rate in a queue. No format or message changed.
 

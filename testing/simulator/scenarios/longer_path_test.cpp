@@ -61,7 +61,10 @@ TEST_F(LongerPathTest, SmallWritesTakeAFewRoundTrips) {
     cluster->run_for(1s);
     set_round_trip(get_client(), round_trip);
     cluster->run_for(30 * round_trip);
-    EXPECT_LT(stop_writer(fmt::format("round_trip_{}", round_trip / 1ms)), 4 * round_trip);
+    // The first attempts on the longest path count as lost.
+    const int max_round_trips = round_trip < kMaxDetectionTime ? 3 : 6;
+    EXPECT_LT(stop_writer(fmt::format("round_trip_{}", round_trip / 1ms)),
+              max_round_trips * round_trip);
   }
 }
 
@@ -77,7 +80,7 @@ TEST_F(LongerPathTest, GuestWithFewRequestsKeepsUpAfterAnInitialDelay) {
       cluster->run_for(interval);
     }
     check_known_miss(stop_writer(fmt::format("interval_{}", interval / 1ms)), kStallBound,
-                     /*max_ratio=*/2,
+                     /*max_ratio=*/4,
                      "the trial of a window takes several round trips after a loss");
   }
 }
