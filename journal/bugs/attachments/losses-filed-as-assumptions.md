@@ -14,6 +14,14 @@ to one commit for a gateway's first reader of an export and one after its last. 
 **Cost.** Those commits, and a lookup of the volume for an unidentified reader of a snapshot. A reader that dies without `DISC` blocks a reused name at all
 gateways, and no longer only at its own. If the gateway stops or the volume is deleted just before the removal, the digest stays until an `unlock`.
 
+**What the model that tested this fix found.** A reader from 0.4.0 that a reload had continued got no digest. The new process now adds one, as
+`test_reload_records_a_reader_that_the_volume_does_not_know` shows. These remain:
+
+- An `unlock` also erases the digest of a connected reader, and a reader that is disconnected during the upgrade has none. Both then fare as before the fix.
+- A snapshot of a volume without a buddy no longer opens by its name for an unidentified peer, because the digest cannot be written.
+- A key without self-attach cannot remove its digest after its last attachment has ended.
+- The digests of deleted snapshots count towards the limit.
+
 **Test.** `test_unidentified_reader_is_refused_by_a_gateway_without_its_marker` fails on 0.4.0 in all three forms. Also `MarkerTest` and `ReaderRecordsTest`.
 
 ## A guest wrote to a new cluster through a gateway without its marker
