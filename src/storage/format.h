@@ -163,7 +163,7 @@ enum class OperationCode : uint16_t {
   kClearSnapshots,
   kAddSnapshot,      // sequence
   kAppendSnapshot,   // sequence
-  kSetFormerOwners,  // Before version 5: owner, and two unused arguments
+  kSetFormerOwners,  // Before version 5: owner, last_owner, permit_count << 32 | seconds
   // reservation, rollback_outcome: of the last entry, or of the copy if its tail is empty. Omitted
   // if both are 0.
   kSetAttachReservation,
