@@ -158,6 +158,7 @@ uint64_t count_write_records(const AttachmentState& attachment, const std::deque
 
 Buffer encode_prepare_payload(const AttachmentState& attachment, const std::deque<LogEntry>& tail) {
   std::vector<SequencedRecord> records;
+  records.reserve(count_write_records(attachment, tail));
   for (const WriteRecord& record : attachment.write_records) records.push_back({0, record});
   for (const LogEntry& entry : tail) {
     for (const WriteRecord& record : entry.attachment.write_records)
