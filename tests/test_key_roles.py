@@ -1,12 +1,14 @@
 """A key causes no effect that its role does not permit."""
 
 import contextlib
+import os
 import re
+import signal
 import threading
 import time
 
 from control_plane import confirm_restore, restore_control_plane
-from harness import SECTOR, run_buddy, wait_until
+from harness import GATEWAY_NAME, SECTOR, run_buddy, wait_until
 from native_client import (ADMIN_REPLY_TYPE, ADMIN_REQUEST_TYPE, LEADERSHIP_TYPE,
                            PROCESS_REPORT_TYPE, ROUTE_REQUEST_TYPE, TICKET_FIELD, Channel,
                            LeaderChannel, create_key_file, decode_fields, encode_admin_request,
@@ -16,6 +18,7 @@ from timed_export import TimedExport
 
 RECENT_REQUEST_COUNT = 4096  # The leader remembers this many changes.
 LIST_GUESTS_FIELD = 152
+SHOW_VOLUME_FIELD = 4
 
 
 def test_changes_succeed_after_a_forged_ticket(create_cluster):
@@ -154,3 +157,27 @@ def test_controllers_return_the_revocations_that_a_restore_has_removed(create_cl
     confirm_restore(cluster)
     states = {key["name"]: key["state"] for key in cluster.run_json("key", "list")}
     assert states["nova"] == "revoked"
+
+
+def test_relayed_requests_of_one_key_are_bounded_over_its_connections(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk")
+    key_path = create_key_file(cluster, "monitor", "read-only")
+    list_guests = encode_field(LIST_GUESTS_FIELD, encode_field(1, "disk"))
+    gateway_pid = cluster.get_processes()[GATEWAY_NAME]["pid"]
+    with (cluster.connect("disk"), LeaderChannel(cluster, key_path) as first,
+          LeaderChannel(cluster, key_path) as second):
+        os.kill(gateway_pid, signal.SIGSTOP)
+        resumption = threading.Timer(STALL_BOUND_SECONDS, os.kill, [gateway_pid, signal.SIGCONT])
+        resumption.start()
+        try:
+            first.connection.sendall(b"".join(encode_admin_request(list_guests)
+                                              for _ in range(1024)))
+            # Its reply follows the relaying of the connection's earlier requests.
+            first.call_batch([encode_field(SHOW_VOLUME_FIELD, encode_field(1, "disk"))])
+            assert "has not answered 1024" in str(second.call_batch([list_guests]))
+        finally:
+            resumption.cancel()
+            os.kill(gateway_pid, signal.SIGCONT)
+        wait_until(lambda: "has not answered" not in str(second.call_batch([list_guests])),
+                   "the gateway has answered")

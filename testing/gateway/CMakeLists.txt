@@ -7,7 +7,8 @@ endif()
 
 # The libraries of these sources depend on the server, the controller and etcd.
 set(sources
-    admin/cluster_settings.cpp control/state/settings.cpp daemon/background_process.cpp
+    admin/cluster_settings.cpp api/http_request_parser.cpp
+    control/state/settings.cpp daemon/background_process.cpp
     daemon/daemon_config.cpp daemon/daemon_loop.cpp daemon/gateway_daemon.cpp
     daemon/former_sessions.cpp daemon/gateway_loops.cpp daemon/gateway_upgrade.cpp
     daemon/gateway_predecessor.cpp daemon/gateway_replacement.cpp daemon/replacement_channel.cpp

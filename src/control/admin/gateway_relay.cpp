@@ -3,6 +3,12 @@
 #include "control/admin/query_service.h"
 
 namespace buddy {
+namespace {
+
+// For KeyThrottle: a gateway's request and reply cost as much as this many volumes.
+constexpr size_t kCostPerGateway = 32;
+
+}  // namespace
 
 void GatewayRelay::handle_request(ConnectionId connection, const proto::AdminRequest& request,
                                   const VolumeGateways& attachments) {
@@ -11,32 +17,45 @@ void GatewayRelay::handle_request(ConnectionId connection, const proto::AdminReq
     return send_admin_result(connections_, connection, request.request_id(),
                              gateways.map([](const auto&) {}));
   }
-  std::list<Call>& calls = calls_[connection];
-  if (calls.size() == kMaxCallsPerConnection) {
-    send_admin_result(connections_, connection, calls.front().request_id,
-                      make_error(ErrorCode::kUnavailable,
-                                 "the gateway has not answered before {} later requests of this "
-                                 "connection",
-                                 kMaxCallsPerConnection));
-    calls.pop_front();
-  }
-  calls.push_back({request.request_id(), *gateways});
+  const Principal peer = connections_.get_peer(connection);
+  if (const Result<> result = check_call_counts(peer.name, *gateways); !result)
+    return send_admin_result(connections_, connection, request.request_id(), result);
+  connections_.get_throttle().add_cost(peer, kCostPerGateway * gateways->size());
+  proto::AdminRequest relayed = request;
+  relayed.set_request_id(++last_call_number_);
+  calls_[last_call_number_] = {connection, request.request_id(), peer.name, gateways->size()};
   for (const ConnectionId gateway : *gateways) {
-    connections_.send_message(gateway, FrameType::kAdminRequest, request);
+    gateways_[gateway].call_numbers.insert(last_call_number_);
+    ++gateways_[gateway].call_counts[peer.name];
+    connections_.send_message(gateway, FrameType::kAdminRequest, relayed);
   }
 }
 
 void GatewayRelay::handle_reply(ConnectionId gateway, const proto::AdminReply& reply) {
-  merge_reply(gateway, reply.request_id(), reply);
+  const auto entry = gateways_.find(gateway);
+  if (entry == gateways_.end() || entry->second.call_numbers.erase(reply.request_id()) == 0) return;
+  --entry->second.call_counts.at(calls_.at(reply.request_id()).key_name);
+  merge_reply(reply.request_id(), reply);
 }
 
 void GatewayRelay::handle_closed_connection(ConnectionId connection) {
-  calls_.erase(connection);
-  if (calls_.empty()) return;
+  const auto gateway = gateways_.extract(connection);
+  if (!gateway) return;
   proto::AdminReply reply;
   reply.set_error_code(to_integer(ErrorCode::kUnavailable));
   reply.set_error_message("the gateway has disconnected");
-  merge_reply(connection, std::nullopt, reply);
+  for (const uint64_t call_number : gateway.mapped().call_numbers) merge_reply(call_number, reply);
+}
+
+Result<> GatewayRelay::check_call_counts(const std::string& key_name,
+                                         const std::set<ConnectionId>& gateways) {
+  for (const ConnectionId gateway : gateways) {
+    if (gateways_[gateway].call_counts[key_name] < kMaxCallsPerKey) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "a gateway has not answered {} earlier requests of key '{}'", kMaxCallsPerKey,
+                      key_name);
+  }
+  return {};
 }
 
 Result<std::set<ConnectionId>> GatewayRelay::select_gateways(
@@ -71,23 +90,13 @@ Result<std::set<ConnectionId>> GatewayRelay::select_gateways(
   return gateways;
 }
 
-void GatewayRelay::merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
-                               const proto::AdminReply& reply) {
-  for (auto entry = calls_.begin(); entry != calls_.end();) {
-    const ConnectionId caller = entry->first;
-    entry->second.remove_if([&](Call& call) {
-      if (request_id.value_or(call.request_id) != call.request_id ||
-          call.awaited_gateways.erase(gateway) == 0) {
-        return false;
-      }
-      call.reply.MergeFrom(reply);
-      if (!call.awaited_gateways.empty()) return false;
-      call.reply.set_request_id(call.request_id);
-      connections_.send_message(caller, FrameType::kAdminReply, call.reply);
-      return true;
-    });
-    entry = entry->second.empty() ? calls_.erase(entry) : std::next(entry);
-  }
+void GatewayRelay::merge_reply(uint64_t call_number, const proto::AdminReply& reply) {
+  Call& call = calls_.at(call_number);
+  call.reply.MergeFrom(reply);
+  if (--call.awaited_count > 0) return;
+  call.reply.set_request_id(call.request_id);
+  connections_.send_message(call.caller, FrameType::kAdminReply, call.reply);
+  calls_.erase(call_number);
 }
 
 }  // namespace buddy

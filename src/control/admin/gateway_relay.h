@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <set>
 
@@ -15,8 +14,8 @@ namespace buddy {
 // Nothing is durable: the requests can be repeated, and each gateway stores its own sockets.
 class GatewayRelay {
  public:
-  // Callers give up without notice, so a further request fails the connection's oldest one.
-  static constexpr size_t kMaxCallsPerConnection = 1024;
+  // Unanswered ones at one gateway, over all of the key's connections, also closed ones.
+  static constexpr size_t kMaxCallsPerKey = 1024;
 
   GatewayRelay(const ClusterState& state, ConnectionTable& connections,
                const ProcessRegistry& processes, const SubscriptionTable& subscriptions)
@@ -37,22 +36,32 @@ class GatewayRelay {
 
  private:
   struct Call {
-    uint64_t request_id = 0;
-    std::set<ConnectionId> awaited_gateways;
+    ConnectionId caller{};
+    uint64_t request_id = 0;  // The caller's.
+    std::string key_name;
+    size_t awaited_count = 0;
     proto::AdminReply reply{};  // It has an error if any gateway's has.
+  };
+
+  struct AwaitedGateway {
+    std::set<uint64_t> call_numbers;
+    std::map<std::string, size_t> call_counts;  // By key name.
   };
 
   Result<std::set<ConnectionId>> select_gateways(const proto::AdminRequest& request,
                                                  const VolumeGateways& attachments) const;
-  // Also answers the callers for which `gateway` was the last to answer.
-  void merge_reply(ConnectionId gateway, std::optional<uint64_t> request_id,
-                   const proto::AdminReply& reply);
+  Result<> check_call_counts(const std::string& key_name, const std::set<ConnectionId>& gateways);
+  // Also answers the caller, if this is the last awaited reply.
+  void merge_reply(uint64_t call_number, const proto::AdminReply& reply);
 
   const ClusterState& state_;
   ConnectionTable& connections_;
   const ProcessRegistry& processes_;
   const SubscriptionTable& subscriptions_;
-  std::map<ConnectionId, std::list<Call>> calls_;  // By caller, oldest first. No list is empty.
+  // A gateway gets the call's number as the request's identifier, because callers choose theirs.
+  uint64_t last_call_number_ = 0;
+  std::map<uint64_t, Call> calls_;
+  std::map<ConnectionId, AwaitedGateway> gateways_;
 };
 
 }  // namespace buddy
