@@ -26,6 +26,7 @@ describes the present.
 - [The cluster version](decisions/cluster-version.md)
 - [The controller's state holds only durable records](decisions/controller-state.md)
 - [When a standby takes over](decisions/controller-takeover.md)
+- [What the fixes of 0.5.0 cost one volume](decisions/cost-of-write-identities.md)
 - [Costs of the safety fixes in 0.3.0](decisions/costs-of-safety-fixes.md)
 - [Keeping damage local](decisions/damage-stays-local.md)
 - [Data path: roofline and tuning](decisions/data-path.md)
@@ -75,6 +76,7 @@ describes the present.
 - [The stall of a planned handover](decisions/planned-handover.md)
 - [Stalls that recovery caused](decisions/planned-stalls.md)
 - [Overload of a server's processor](decisions/processor-shares.md)
+- [A queue or a longer path](decisions/queue-or-path.md)
 - [A quiet control log](decisions/quiet-control-log.md)
 - [Rare schedules](decisions/rare-stalls.md)
 - [The read barrier](decisions/read-barrier.md)
@@ -130,6 +132,7 @@ describes the present.
 - [A gateway in another pid namespace took a stale guest for a new one](bugs/attachments/changed-client-identity.md)
 - [A claim with the largest owner number made a volume read-only over NBD](bugs/attachments/claim-owner-overflow.md)
 - [An anonymous guest's reconnect adds 3 s to a failover](bugs/attachments/claim-waits-after-a-slow-failover.md)
+- [Attachment commands succeeded without a proof](bugs/attachments/commands-without-proof.md)
 - [A killed gateway's delayed attach gave the only guest EPERM](bugs/attachments/delayed-attach-voids-a-claim.md)
 - [An unforced deletion removed a volume that a client had written](bugs/attachments/deletion-races-open.md)
 - [A volume was deleted under a guest whose gateway was stopped](bugs/attachments/deletion-under-absent-gateway.md)
@@ -143,6 +146,7 @@ describes the present.
 - [A gateway with `force_attach` refused a write because of a dead connection](bugs/attachments/forced-gateway-keeps-dead-writer.md)
 - [`forget-clients` forgot a guest that was not fenced](bugs/attachments/forgotten-live-guest.md)
 - [A tag's former process writes after a new session of that tag has written](bugs/attachments/former-tag-user-survives-a-new-session.md)
+- [A gateway's restart during a migration corrupted a vhost-user guest's memory](bugs/attachments/gateway-restart-during-a-migration-lost-dirty-pages.md)
 - [The guest of a deleted volume wrote its successor](bugs/attachments/guest-of-deleted-volume.md)
 - [Another client took the volume just after its holder had reconnected](bugs/attachments/handshake-precedes-attach.md)
 - [An idle holder without routes lost its volume after a dropped connection](bugs/attachments/holder-without-routes.md)
@@ -150,17 +154,21 @@ describes the present.
 - [After `qemu-img info` on its tag, a migration's source overwrote the destination](bugs/attachments/inspected-source-counts-as-new-process.md)
 - [A killed idle holder made the next client's export read-only](bugs/attachments/killed-idle-holder.md)
 - [A gateway forgot its clients when its listen address changed](bugs/attachments/listen-address-change.md)
+- [Stale clients that had been filed as assumptions](bugs/attachments/losses-filed-as-assumptions.md)
 - [A gateway without its session file took a stale guest for a new one](bugs/attachments/lost-session-file.md)
+- [A vhost-user guest that migrated before it had seen a resize kept its old size](bugs/attachments/migrated-guest-missed-a-resize.md)
 - [A migration back to the first gateway gives its source `EPERM`](bugs/attachments/migration-back-refuses-its-source.md)
 - [A migration that kept its tag completed, and then got `EPERM`](bugs/attachments/migration-inherits-void-claim.md)
 - [A tag that moved to another gateway lost its volume, or ended a migration](bugs/attachments/moved-tag-lost-its-rights.md)
 - [The next volume of a name inherits its clients](bugs/attachments/name-inheritance.md)
 - [A restarted gateway recorded a tag's outdated session again](bugs/attachments/outdated-tag-recorded-again.md)
 - [A killed anonymous client locked out later ones for good](bugs/attachments/permanent-anonymous-record.md)
+- [A failover restarted the timeout of a handover permit](bugs/attachments/permit-timeout-restarted.md)
 - [An anonymous guest's reconnect waited twice for its silent connection](bugs/attachments/probe-timeout-ran-twice.md)
 - [A proxy's child in another pid namespace counted as a new client](bugs/attachments/proxy-child-in-another-pid-namespace.md)
 - [A proxy or its relay counted as a client](bugs/attachments/proxy-counted-as-client.md)
 - [Two guests wrote through a proxy that listened in a container](bugs/attachments/proxy-with-foreign-listener.md)
+- [Three faults of QEMU that a gateway cannot repair](bugs/attachments/qemu-loses-its-vhost-user-device.md)
 - [A reader's open failed the writes of a holder that was disconnecting](bugs/attachments/reader-aborts-disconnecting-writer.md)
 - [A reader took the disk of a guest whose network was interrupted](bugs/attachments/reader-disconnects-silent-writer.md)
 - [A rollback succeeded beside a reader that had missed a failover](bugs/attachments/reader-missed-a-failover.md)
@@ -170,21 +178,29 @@ describes the present.
 - [A repeated permit survived its handover](bugs/attachments/renewed-permit-survives-handover.md)
 - [A revoked destination stops its killed source from starting again](bugs/attachments/revoked-destination-blocks-restart.md)
 - [A revoked destination fences a connected source that has moved](bugs/attachments/revoked-destination-fences-moved-source.md)
+- [A second VM wrote through the vhost-user socket of a paused VM](bugs/attachments/second-vm-used-the-socket-of-a-paused-vm.md)
 - [A guest of a shared export got EPERM after a gateway restart](bugs/attachments/shared-export-rival-claim.md)
 - [An idle reader of a shared export made later guests get EPERM](bugs/attachments/shared-export-void-claim.md)
 - [A tagged guest's volume was deleted after its proxy had restarted](bugs/attachments/tag-ended-with-its-proxy.md)
 - [Two VMs with one tag overwrote each other](bugs/attachments/two-guests-with-one-tag.md)
 - [Two waits for one dead holder exceeded the stall bound](bugs/attachments/two-waits-for-a-dead-holder.md)
+- [A change of attachments could abort servers, or block a gateway](bugs/attachments/unchecked-change-requests.md)
 - [A rollback changed the data under a reader that the primary did not know](bugs/attachments/unrecorded-reader.md)
 - [Two guests kept writing an export that was no longer shared](bugs/attachments/unshared-export-two-writers.md)
+- [The upgrade from 0.3.0 dropped records, and guessed who each client was](bugs/attachments/upgrade-guessed-former-clients.md)
 - [After an upgrade, another writer fenced an idle local guest](bugs/attachments/upgraded-idle-guest.md)
+- [A vhost-user guest of a deleted volume hung after its gateway's restart](bugs/attachments/vhost-user-guest-of-a-deleted-volume-hung.md)
+- [The group could list the secret vhost-user sockets, and a reload kept its access](bugs/attachments/vhost-user-sockets-had-the-wrong-modes.md)
 - [The wait for a connected holder counted as its absence](bugs/attachments/wait-counted-as-absence.md)
 - [A zeroed sector of a session file hid a fenced guest](bugs/attachments/zeroed-session-file.md)
 
 ## Bugs: clients
 
 - [Thousands of broken sessions stalled a gateway's other volumes](bugs/clients/broken-tags-stall-a-gateway.md)
+- [A cached route shrank a vhost-user disk](bugs/clients/cached-route-shrank-a-vhost-user-disk.md)
 - [Callbacks of two clients deadlocked](bugs/clients/callbacks-of-two-clients.md)
+- [The Cinder driver deletes and detaches by name](bugs/clients/cinder-driver-acts-on-names.md)
+- [The Cinder driver does not recover from seven ordinary failures](bugs/clients/cinder-driver-after-failures.md)
 - [A write of a closed connection reverted a newer one](bugs/clients/closed-connection-reverts-write.md)
 - [One of two concurrent `detach()` calls failed at once](bugs/clients/concurrent-detach-fails.md)
 - [An abandoned connection's delayed write reverted a newer one](bugs/clients/delayed-write-on-loopback.md)
@@ -205,6 +221,7 @@ describes the present.
 - [A reader of a volume with a limit stopped a VM from starting](bugs/clients/limited-reader-blocks-guest.md)
 - [A connected client's long zeroing blocked every open](bugs/clients/long-write-of-a-limited-volume-blocks-opens.md)
 - [`resize --reconnect` misses a gateway that is cut off](bugs/clients/lost-reconnect-notice.md)
+- [A paused TCP client lost its volume to a second client](bugs/clients/paused-tcp-client-counted-as-dead.md)
 - [Proxy detection blocked a gateway's first loop](bugs/clients/proxy-detection-blocks-gateway-loop.md)
 - [An attach failed the writes for which a detach was waiting](bugs/clients/reattach-fails-writes.md)
 - [A new connection reset a volume's limit](bugs/clients/reopen-resets-rate-limit.md)
@@ -217,6 +234,7 @@ describes the present.
 - [`resize --reconnect` succeeded although its notice was lost after the probe](bugs/clients/unconfirmed-reconnect-notice.md)
 - [The packaged gateway locked out libnbd programs](bugs/clients/unprivileged-gateway-libnbd.md)
 - [Unread replies held a gateway's memory, and a killed client then kept its volume](bugs/clients/unread-replies-hold-gateway-memory.md)
+- [The client's window took a longer path for a queue](bugs/clients/window-takes-longer-path-for-queue.md)
 - [A write inside the new size failed just after `resize_volume`](bugs/clients/write-after-resize-out-of-range.md)
 - [A killed client's zeroing blocked every open](bugs/clients/zeroing-of-a-killed-client-blocks-opens.md)
 
@@ -229,8 +247,11 @@ describes the present.
 - [A failed takeover delayed the next one for two minutes](bugs/control-plane/failed-takeover-uses-allowance.md)
 - [A takeover that lost a race waited another 1.5 s](bugs/control-plane/lost-takeover-restarts-isolation-timeout.md)
 - [Messages above 16 MiB aborted controllers and servers](bugs/control-plane/message-exceeds-frame.md)
+- [A name resolved to the wrong cell while the root was silent](bugs/control-plane/names-without-the-root.md)
 - [A new NBD client cannot open a healthy volume without the control plane](bugs/control-plane/new-client-needs-the-control-plane.md)
+- [An entry above 512 KiB aborted every controller](bugs/control-plane/oversized-log-entries.md)
 - [With 90,000 copies on an event loop, a restart never finished](bugs/control-plane/reconfigurations-time-out-together.md)
+- [Relayed requests depose the leader](bugs/control-plane/relayed-requests-depose-the-leader.md)
 - [An unforced removal gave up the last copy](bugs/control-plane/removal-counted-failed-disk.md)
 - [A removal released a restarted member without a vouch](bugs/control-plane/removal-released-restarted-member.md)
 - [A repeated removal made a running server active again](bugs/control-plane/repeated-removal-readmitted-server.md)
@@ -265,25 +286,40 @@ describes the present.
 - [The verification of a received database blocked the remaining majority](bugs/etcd/etcd-verification-blocked-majority.md)
 - [An etcd member cannot rejoin after hosts have exchanged addresses](bugs/etcd/exchanged-control-addresses.md)
 - [Hedged requests kept a slow etcd overloaded](bugs/etcd/hedges-overload-slow-etcd.md)
+- [A raised `consistent_index` skipped the entries that replaced uncommitted ones](bugs/etcd/raised-consistent-index.md)
 - [A replaced control host took the etcd membership back](bugs/etcd/replaced-host-takes-membership.md)
+
+## Bugs: keys
+
+- [A forged ticket made every later change expire](bugs/keys/forged-ticket-ends-all-changes.md)
+- [A deleted snapshot could be read and cloned through its import](bugs/keys/import-is-visible-through-its-snapshot.md)
+- [A read-only key blocked every leader](bugs/keys/one-key-blocks-the-leader.md)
+- [A server acted on requests before it had checked their key](bugs/keys/request-has-effects-before-its-check.md)
+- [A revoked administrator's key could vouch for etcd members](bugs/keys/revoked-key-vouches.md)
+- [A gateway without attachments learned volumes' names, and falsified their status](bugs/keys/unattached-gateway-changes-status.md)
+- [Guest metrics and new gateways' keys were open by default](bugs/keys/wide-defaults.md)
 
 ## Bugs: operations
 
 - [The documented way to add a cell failed at its last step](bugs/operations/added-cell-stops-rolling-restart.md)
+- [`control backup` replaced any file](bugs/operations/backup-replaces-any-file.md)
 - [A volume counted as healthy while its client reached neither member](bugs/operations/client-reaches-neither-member.md)
 - [A daemon did not start with a closed standard error](bugs/operations/closed-standard-error.md)
 - [A slow command reached a later volume of the same name](bugs/operations/command-reaches-later-volume.md)
 - [Of two concurrent relative resizes, one growth was lost](bugs/operations/concurrent-relative-resize.md)
+- [Concurrent vhost-user attaches through the API waited for 10 s and failed](bugs/operations/concurrent-relayed-requests-replaced-each-other.md)
 - [A daemon died when the reader of its log exited](bugs/operations/daemon-dies-of-sigpipe.md)
 - [A daemon whose log was a full pipe never exited](bugs/operations/daemon-hangs-on-full-log-pipe.md)
 - [The dashboard omits volumes](bugs/operations/dashboard-omits-volumes.md)
 - [A dead gateway leaves the verdict](bugs/operations/dead-gateway-is-forgotten.md)
 - [Degraded volumes without an alert, and unknown ones as degraded](bugs/operations/degraded-alert-restarts.md)
+- [Three rules misjudge a server that reaches no controller](bugs/operations/disconnected-server-counts-as-stopped.md)
 - [The time to heal is too high at first](bugs/operations/early-time-to-heal.md)
 - [`--force=` with an empty value forced](bugs/operations/empty-force-value.md)
 - [`status --wait` waited for a move that could not start](bugs/operations/endless-wait-for-one-zone.md)
 - [Stored and cached IP addresses led to the wrong host](bugs/operations/exchanged-host-addresses.md)
 - [A command exited with 0 although its output was not written](bugs/operations/failed-output-exits-with-zero.md)
+- [`cluster start` showed a warning instead of the error that had ended a daemon](bugs/operations/fatal-error-preceded-the-last-log-records.md)
 - [Some findings name no server](bugs/operations/findings-without-server-names.md)
 - [The gateway's unit under a real systemd](bugs/operations/gateway-unit-under-systemd.md)
 - [`socket_group_access` had no effect in a directory that the gateway created](bugs/operations/group-cannot-reach-socket.md)
@@ -291,9 +327,11 @@ describes the present.
 - [A hold-down was reported as a lack of space](bugs/operations/hold-down-reported-as-no-space.md)
 - [Every gateway is called "buddy"](bugs/operations/holder-lacks-gateway-name.md)
 - [Only a host name's first address was tried](bugs/operations/host-name-first-address.md)
+- [The HTTP servers trust their library's limits](bugs/operations/http-limits-of-the-library.md)
 - [A hung primary with an incomplete buddy stalled for 10 s](bugs/operations/hung-primary-counted-as-serving.md)
 - [A repeated `buddy init` deleted stores and session files](bugs/operations/init-deletes-stores.md)
 - [`buddy init` renamed the processes after a deleted entry](bugs/operations/init-renames-processes.md)
+- [The key procedures use an outdated inventory](bugs/operations/key-procedures-use-an-old-inventory.md)
 - [The documented replacement of the keys was refused](bugs/operations/key-replacement-is-refused.md)
 - [`load_high` misses one busy server](bugs/operations/load-high-uses-mean.md)
 - [A server with fewer loops stayed down](bugs/operations/lowered-loops-left-absent-disk.md)
@@ -302,6 +340,7 @@ describes the present.
 - [Three documented procedures lacked a step](bugs/operations/procedures-lack-steps.md)
 - [A controller of the previous release led, and no command said so](bugs/operations/refusing-leader-is-not-named.md)
 - [A read that awaited a repair was reported as a failed client link](bugs/operations/repair-wait-blames-the-client-link.md)
+- [`drain` succeeded on the record of a retired server in another cell](bugs/operations/retired-record-passes-for-a-server.md)
 - [`volume show` waited for an absent member while both ran](bugs/operations/running-member-described-as-absent.md)
 - [The first `volume show` reported a silent holder as connected](bugs/operations/silent-holder-shown-as-connected.md)
 - [A serving volume counted as unavailable when only the leader lost a member](bugs/operations/silent-server-counts-as-down.md)
@@ -358,21 +397,28 @@ describes the present.
 - [A buddy took a volume from a guest that had only read](bugs/replication/buddy-takes-volume-from-reader.md)
 - [A damaged tail entry stops a whole volume](bugs/replication/damaged-tail-waits.md)
 - [A write that both sealed logs had lost was reverted](bugs/replication/erased-sealed-logs.md)
+- [A failed write reverted another shared writer's later write](bugs/replication/failed-write-after-write.md)
 - [A failed write took effect after another client's read](bugs/replication/failed-write-follows-a-later-read.md)
 - [After a false vouch, a copy could lack a block unnoticed](bugs/replication/false-vouch-leaves-a-gap.md)
 - [A forced vouch reverts writes that the running buddy holds](bugs/replication/forced-vouch-drops-longer-log.md)
+- [Any key could declare a truncation harmless](bugs/replication/forged-writer-evidence.md)
 - [A zone that received no large packets kept volumes from their guests](bugs/replication/large-packet-drop-strands-guest.md)
 - [A lost segment is taken for a lost server](bugs/replication/lost-segment-taken-for-lost-server.md)
+- [A writer that knew of a lost write was served the older data](bugs/replication/lost-write-of-a-surviving-writer.md)
 - [A member that could send no large packets took volumes and then stalled them](bugs/replication/probe-blocks-replies-of-impaired-member.md)
 - [A queue of seconds is taken for a lost partner](bugs/replication/queue-taken-for-lost-partner.md)
 - [A read failed while the copy with the intact block restarted](bugs/replication/read-fails-during-restart.md)
 - [Reads of a corrupt region flooded the buddy with repair requests](bugs/replication/read-repair-storm.md)
+- [A write that another client had read was dropped on its writer's word](bugs/replication/read-write-dropped-as-harmless.md)
 - [A reader moved the primary away from the guest](bugs/replication/reader-moves-primary.md)
+- [The first fix of repeated writes had two gaps and three regressions](bugs/replication/repeated-write-follow-ups.md)
+- [A primary could not recognize a repeated write](bugs/replication/repeated-write.md)
 - [Volumes stall while another program saturates their only disk](bugs/replication/saturated-shared-disk.md)
 - [A buddy that stored no entry was never replaced](bugs/replication/stalled-buddy-is-never-replaced.md)
 - [A true vouch reports `writes_possibly_lost` (open)](bugs/replication/true-vouch-reports-possible-loss.md)
 - [A truncated log overrode the partner's copy of an acknowledged write](bugs/replication/truncated-log-overrides-unreadable-write.md)
 - [A waiting reader gave the volume to a zone that received no large packets](bugs/replication/waiting-reader-strands-holder.md)
+- [Timeouts repeated the work that they were waiting for](bugs/replication/work-for-nobody.md)
 
 ## Bugs: restore
 
@@ -390,6 +436,7 @@ describes the present.
 - [A forced confirmation made other volumes disappear](bugs/restore/forced-confirmation-quarantines-server.md)
 - [A forced confirmation kept an added server out](bugs/restore/forced-confirmation-refuses-server.md)
 - [A restore hid the remedy of a pair with an unreadable last write](bugs/restore/forced-vouch-was-not-advised-after-a-restore.md)
+- [Another cluster's backup revokes this cluster's keys](bugs/restore/foreign-backup-revokes-keys.md)
 - [A killed guest keeps its gateway from serving a new cluster](bugs/restore/killed-guest-pins-gateway-to-lost-cluster.md)
 - [Snapshots and clones that a restore lost](bugs/restore/lineage-durability.md)
 - [Before `control confirm`, a name opened a deleted volume](bugs/restore/name-opens-deleted-volume.md)
@@ -400,14 +447,17 @@ describes the present.
 - [A repeated restore quarantines a current store](bugs/restore/repeated-restore-quarantines-a-current-store.md)
 - [A second restore of one backup left no leader](bugs/restore/repeated-restore-reuses-term.md)
 - [An unconfirmed volume was exported with the backup's size](bugs/restore/restore-exports-old-size.md)
+- [A restore stopped the volumes of a server that the backup lists as removed](bugs/restore/restore-fences-returned-server.md)
 - [A restore forgot that a running member had restarted](bugs/restore/restore-forgets-restart.md)
 - [A restore forgot an unchecked copy after a rebuild](bugs/restore/restore-forgets-unchecked-copy.md)
 - [A restore forgot a running rollback](bugs/restore/restore-hides-running-rollback.md)
 - [A restore failed after a normal start of a controller, and a new volume took an old name](bugs/restore/restore-meets-empty-cluster.md)
+- [A restore after a restart of all servers undid revocations](bugs/restore/restore-undoes-revocations.md)
 - [A restore undid a resize although writes beyond the old size were acknowledged](bugs/restore/restore-undoes-written-resize.md)
 - [Three waits after a restore had no end](bugs/restore/restore-waits-without-end.md)
 - [After a restore, the server of a last copy could be retired](bugs/restore/retirement-ignored-unconfirmed-copy.md)
 - [A snapshot that a restore brought back returned zeros](bugs/restore/returned-snapshot-has-wrong-data.md)
+- [A third restore combined the stores of two that knew nothing of each other](bugs/restore/rival-restores.md)
 - [Running servers did not reveal a control log from an earlier term](bugs/restore/rollback-to-an-earlier-term-is-unreported.md)
 - [No controller led after `--sole-survivor`](bugs/restore/sole-survivor-never-leads.md)
 - [A sole survivor's log promoted a replaced member](bugs/restore/sole-survivor-promotes-stale-copy.md)
@@ -497,10 +547,13 @@ describes the present.
 - [No write repaired the damaged last block of a volume](bugs/storage/damaged-last-block.md)
 - [Two damaged blocks failed a restarted store](bugs/storage/earlier-session-header-copies.md)
 - [Cleaning and defragmentation destroyed or hid a damaged block](bugs/storage/move-hides-damage.md)
+- [One bad sector in the first superblock kept a disk `slow` for good](bugs/storage/probe-rereads-a-bad-superblock.md)
 - [A read error ended the log](bugs/storage/read-error-ends-log.md)
 - [A read error quarantined an intact store](bugs/storage/read-error-quarantines-store.md)
 - [A short read counted as the end of the file](bugs/storage/short-read-as-zeros.md)
+- [A bad sector that fails slowly was forgotten, and could stop a rebuild](bugs/storage/slow-bad-sector-is-forgotten.md)
 - [A permanent read error hid the end of a later one](bugs/storage/tail-reload-stops-early.md)
+- [A few thousand waiting volumes collapsed their servers](bugs/storage/waiting-volumes-collapse-the-store.md)
 - [Zeroed superblocks started a format](bugs/storage/zeroed-superblocks.md)
 
 ## Bugs: testing
@@ -513,6 +566,7 @@ describes the present.
 - [Tests of known misses could not fail](bugs/testing/known-miss-has-no-limit.md)
 - [A schedule with cells ended with a budget of 0](bugs/testing/late-budget-of-another-cell.md)
 - [A schedule with one slow disk never converged](bugs/testing/lone-slow-disk-fails-convergence.md)
+- [The first real change of the store's format broke five simulator tests](bugs/testing/new-store-format-broke-five-scenarios.md)
 - [The simulated operator counted a destroyed server as active](bugs/testing/operator-counted-a-destroyed-server.md)
 - [The independent check counted QEMU's backoff as a stall](bugs/testing/qemu-backoff-counts-as-stall.md)
 - [The rebuild's share of a network is within one run's noise](bugs/testing/rebuild-share-noise.md)

@@ -10,6 +10,8 @@ namespace {
 
 namespace http = boost::beast::http;
 
+constexpr size_t kMinLastChunkBytes = std::string_view("0\r\n\r\n").size();
+
 HttpRefusal refuse_malformed_request(std::string_view reason) {
   return {400, fmt::format("malformed request: {}", reason)};
 }
@@ -36,6 +38,8 @@ HttpRequestParser::HttpRequestParser() {
 
 std::optional<HttpRefusal> HttpRequestParser::consume_input(std::string& input) {
   while (!input.empty() && !is_complete()) {
+    // No chunked body ends within fewer bytes, and Beast asserts that on its second look at them.
+    if (has_header_ && parser_.chunked() && input.size() < kMinLastChunkBytes) break;
     const size_t window_bytes = kMaxHttpHeaderBytes - (has_header_ ? 0 : header_size_bytes_);
     const bool is_window_full = input.size() >= window_bytes;
     boost::system::error_code error;
