@@ -1,12 +1,15 @@
 """A gateway keeps its buffers within `total_buffer`."""
 
+import subprocess
 import time
 from pathlib import Path
 
 import nbd
 
+from gateways import Gateway
 from harness import GATEWAY_NAME, KIB, MIB, SECTOR
 from known_bugs import check_known_bug, known_bug
+from raw_nbd import COMMAND_WRITE, RawClient
 from verified_load import create_volumes
 
 TOTAL_BUFFER_BYTES = 128 * MIB
@@ -42,3 +45,23 @@ def test_waiting_writes_stay_within_total_buffer(create_cluster):
     cluster.kill(GATEWAY_NAME)
     with check_known_bug():
         assert growth_bytes <= 1.25 * TOTAL_BUFFER_BYTES
+
+
+@known_bug("a paused writer without a token keeps its connection and its buffer",
+           is_intermittent=True)
+def test_paused_unidentified_writers_do_not_block_another_client(create_cluster, exit_stack):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk")
+    gateway = exit_stack.enter_context(Gateway(cluster, total_buffer="128M"))
+    uri = gateway.get_uri(gateway.attach_volume())
+    for name in create_volumes(cluster, 4, "64M"):
+        writer = exit_stack.enter_context(RawClient(gateway.address))
+        assert writer.open_export(name)
+        writer.send_write(0, SECTOR)
+        assert writer.receive_error_number() == 0
+        writer.send_command(COMMAND_WRITE, 0, 32 * MIB, SECTOR)
+    # The gateway's timeout for a client without progress is 3 s.
+    result = subprocess.run(["timeout", "8", "qemu-io", "-f", "raw", "-c", "write 0 32M", uri])
+    with check_known_bug():
+        assert result.returncode != 124, "the write has timed out"
+    assert result.returncode == 0

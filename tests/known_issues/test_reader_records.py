@@ -1,12 +1,15 @@
 """Known issues of the records of unidentified readers (rule B11)."""
 
+import time
+
 import nbd
 import pytest
 
 from gateways import Gateway
-from harness import wait_until
+from harness import connect_uri, wait_until
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu_io
+from test_vhost_user import create_gateway_without_self_attach
 
 MAX_READER_RECORD_COUNT = 128
 
@@ -73,5 +76,24 @@ def test_readers_of_deleted_snapshots_do_not_block_a_later_snapshot(cluster, dis
             cluster.run("snapshot", "delete", name)
         cluster.run("snapshot", "create", "disk@next")
         is_open = try_open(gateway.get_uri("disk@next"))
+    with check_known_bug():
+        assert is_open
+
+
+@known_bug("a key without an attachment cannot remove its reader's record", is_intermittent=True)
+def test_reader_that_leaves_after_a_detach_does_not_block_the_next_snapshot(cluster, disk,
+                                                                            scratch_directory):
+    gateway = create_gateway_without_self_attach(cluster, scratch_directory)
+    uri = gateway.add_tcp_address().get_uri("disk@daily")
+    with gateway:
+        gateway.attach_volume()
+        cluster.run("snapshot", "create", "disk@daily")
+        with connect_uri(uri):
+            cluster.run("volume", "detach", "disk", "vm")
+        time.sleep(2)  # The gateway tries to remove the record.
+        gateway.attach_volume()
+        cluster.run("snapshot", "delete", "disk@daily")
+        cluster.run("snapshot", "create", "disk@daily")
+        is_open = try_open(uri)
     with check_known_bug():
         assert is_open

@@ -1,0 +1,50 @@
+"""An API request that the network delays, while its client repeats it and continues."""
+
+import contextlib
+import json
+
+import pytest
+
+from api_client import Api
+from harness import MIB
+from known_bugs import check_known_bug, known_bug
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster("--servers", 3)
+
+
+@contextlib.contextmanager
+def delay_request(api, method, path, body=None):
+    """Sends the request line at once, and the remainder at the end of the context."""
+    content = "" if body is None else json.dumps(body)
+    with contextlib.closing(api.connect()) as connection:
+        connection.send(f"{method} /v1{path} HTTP/1.1\r\n".encode())
+        yield
+        connection.send(f"Host: localhost\r\nAuthorization: Bearer {api.token}\r\n"
+                        f"Content-Length: {len(content)}\r\n\r\n{content}".encode())
+        connection.sock.recv(1)
+
+
+@known_bug("a fence does not say which attachments its caller has seen")
+def test_late_fence_keeps_a_newer_attachment(cluster, gateway):
+    api, path = Api(cluster), f"/gateways/{gateway.name}/fence"
+    gateway.attach_volume()
+    with delay_request(api, "POST", path):
+        api.call("POST", path)
+        gateway.attach_volume(name="newer")
+    names = [attachment["name"] for attachment in cluster.get_attachments("disk")]
+    with check_known_bug():
+        assert names == ["newer"]
+
+
+@known_bug("the API does not order a creation and a deletion")
+def test_late_creation_does_not_recreate_a_deleted_volume(cluster):
+    api, path, body = Api(cluster), "/volumes/disk", {"size_bytes": MIB}
+    with delay_request(api, "PUT", path, body):
+        volume = api.call("PUT", path, body)
+        api.call("DELETE", path, id=volume["id"])
+    response = api.send("GET", path)
+    with check_known_bug():
+        assert response.code == "not_found"
