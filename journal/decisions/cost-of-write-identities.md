@@ -24,3 +24,18 @@ the check of a limited key nor the write records were measured.
 
 **Result.** No write job is slower beyond the spread of the runs. Two read jobs are, in all three runs: a lone read over NBD by 10%, and reads at depth 128
 over vhost-user by 9%. The same reads at depth 128 over NBD are not, so chance is not excluded. The cause was not traced.
+
+## The full cell
+
+The drill of one full-size cell (252 servers, 18,750 volumes, 50,000 writes/s, with the leader's zone cut off) ran on such a machine, alternately and three
+times each. The host took processor time from the first run of each. 8b74a1ce still had the [change of the client's window](queue-or-path.md), which was undone later.
+
+| figure | 22e8773c | 8b74a1ce |
+| --- | --- | --- |
+| Stall of 99% of the affected volumes, s | 0.86; 0.49; 0.44 | 0.49; 0.45; 0.45 |
+| Write p99 before the cut, ms | 63; 26; 16 | 32; 18; 18 |
+| Write p99 after the heal, affected volumes, ms | 94; 61; 59 | 82; 61; 55 |
+| Heal to two copies, s | 45; 37; 37 | 36; 37; 36 |
+| Processor time of a run, s | 2,519; 2,398; 2,450 | 2,377; 2,452; 2,435 |
+
+No difference exceeds the spread, and no run had a wrong read or a lost write.

@@ -1,5 +1,15 @@
 # A queue or a longer path
 
+**This design was built in 501f8350 and 61f76fd3, and then undone.** The model that tested it found that:
+
+- `BurstOnSaturatedNetworkCausesNoReconfiguration` failed on its own seed, with 8 reconfigurations. Of 230 seeds, 3 reconfigured, and none did before.
+- On real processes, small open-loop writes waited 7.7 to 11.9 s after the round trip jumped to 600 ms, against 6.0 to 8.9 s. The simulator showed the opposite.
+- Sixteen busy volumes on 8 Mbit/s shared it less equally: their longest request took 13 to 19 s, against 5 to 7 s and once 14 s.
+- `buddy drill overload` was unchanged, at 13.7 s.
+
+It also confirmed two gains, in one or two runs each: large writes after a jump to 100 or 300 ms waited 2.2 and 2.9 s instead of 8.1 and 7.5 s. The machine was
+heavily loaded throughout. A next attempt can start with the smallest part, the reset of the base delay in a new epoch, and with `LongerPathTest` from those commits.
+
 ## Problem
 
 The client's windows took all delay above the lowest one for a queue. Two rules made up for that, and both fed back:

@@ -9,18 +9,15 @@ namespace buddy {
 // A limit on bytes in flight that reacts only to a standing queue. Timely replies grow it while it
 // holds requests back. It shrinks when no reply was timely for a whole period, so jitter and pauses
 // leave it unchanged, and only if the sender had a part in that queue throughout.
-//
-// All users of a queue shrink their windows together, which shortens it. A delay that does not fall
-// is the path's own: the decreases are undone, and that delay becomes timely. See
-// journal/decisions/queue-or-path.md.
 class CongestionWindow {
  public:
   struct Limits {
     // A queue is standing once every reply has been late for this long.
     Duration min_late_duration{};
-    // Below this rate the window grows whatever the delay, except during a lasting backlog.
+    // Below this rate the window grows whatever the delay, which need not be a queue.
     uint64_t min_bytes_per_second = 0;
-    // Up to this size it then doubles, which the stall bound needs.
+    // Up to this size it then doubles, which the stall bound needs. Without this limit, the windows
+    // of many volumes would follow the latency of their own queue.
     uint64_t restart_bytes = 0;
     // An unused window decays to this size.
     uint64_t initial_bytes = 0;
@@ -30,9 +27,6 @@ class CongestionWindow {
     // Up to this size the window grows although it is not full. It then holds some seconds of a
     // steady load, so a pause does not fill it.
     uint64_t headroom_bytes = 0;
-    // A delay that varies or rises despite the decreases can also count as the path's. For a
-    // tolerance near the network's jitter, a queue would often pass that test.
-    bool accepts_varying_delay = false;
   };
 
   // Of one attempt that the primary has processed.
@@ -40,10 +34,8 @@ class CongestionWindow {
     uint64_t size_bytes = 0;
     MonotonicTime send_time{};
     MonotonicTime reply_time{};
-    Duration delay{};
-    // The reply is late if `delay` exceeds `base_delay` by more than `max_queue_delay`.
-    Duration base_delay{};
-    Duration max_queue_delay{};
+    Duration queue_delay{};
+    Duration max_timely_delay{};
     uint64_t bytes_in_flight = 0;  // With this attempt.
     uint64_t max_window_bytes = 0;
     // One request has taken so long to send that the stall bound needs a higher rate.
@@ -58,9 +50,10 @@ class CongestionWindow {
         size_bytes_(limits.initial_bytes) {}
 
   uint64_t get_size_bytes() const { return size_bytes_; }
-  Duration get_path_delay() const { return path_delay_; }
   // Whether it has shrunk recently.
   bool is_congested(MonotonicTime now) const { return now < congestion_end_time_; }
+  // Whether it allows less than the minimum rate.
+  bool is_starved(Duration latency) const;
 
   // Returns how many more bytes fit.
   uint64_t compute_free_bytes(uint64_t bytes_in_flight, MonotonicTime now);
@@ -74,7 +67,7 @@ class CongestionWindow {
   void handle_overdue_attempt() { is_unanswered_ = true; }
   // Attempts were lost, possibly in a queue that is too long for any reply to arrive.
   void handle_loss(MonotonicTime now);
-  // A new path has that `latency`, which becomes timely. Raises the size to its minimum rate.
+  // Raises the size to the minimum rate of a new path with that `latency`.
   void handle_path_change(Duration latency, MonotonicTime now);
 
  private:
@@ -82,24 +75,13 @@ class CongestionWindow {
   struct LatePeriod {
     MonotonicTime start_time{};
     uint32_t reply_count = 0;
-    Duration min_delay = Duration::max();
+    Duration min_queue_delay = Duration::max();
     uint64_t max_bytes_in_flight = 0;
   };
 
-  // Consecutive decreases that have not lowered the delay.
-  struct Trial {
-    uint64_t size_bytes = 0;  // Before the first decrease.
-    MonotonicTime start_time{};
-    Duration delay{};  // At start_time.
-  };
-
-  uint64_t get_min_bytes(Duration latency) const;
   uint64_t get_burst_bytes(MonotonicTime now) const;
   void set_excess_bytes(uint64_t bytes_in_flight, uint64_t max_bytes);
   void increase_size(const Sample& sample, bool is_doubling);
-  // Returns whether the standing delay of `period` is the path's own.
-  bool update_trial(const Sample& sample, const LatePeriod& period);
-  void accept_path_delay(const Sample& sample);
   void decrease_size(const Sample& sample, const LatePeriod& period);
 
   const Limits limits_;
@@ -112,14 +94,7 @@ class CongestionWindow {
   MonotonicTime congestion_end_time_ = MonotonicTime::min();
   MonotonicTime burst_resume_time_ = MonotonicTime::min();
   bool is_unanswered_ = false;  // An attempt was overdue or lost after the last sample.
-  // Since then, the window has been full on the same path.
-  MonotonicTime backlog_start_time_{};
   std::optional<LatePeriod> late_period_;
-  std::optional<Trial> trial_;
-  MonotonicTime small_window_trial_time_{};  // When the trial of a small window may next succeed.
-  uint32_t decrease_count_ = 0;              // Since the last timely reply.
-  // Of a new path, or of a Trial that showed a longer one. It replaces a lower Sample::base_delay.
-  Duration path_delay_{};
 };
 
 }  // namespace buddy

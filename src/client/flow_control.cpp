@@ -22,10 +22,8 @@ constexpr Duration kOverloadQueueDelay = 100ms;
 // fault.
 constexpr int kServerTimeDivisor = 8;
 static_assert(2 * kServerTimeDivisor * kOverloadQueueDelay < kMaxDetectionTime);
-// For an attempt, it counts beyond the delay of a longer path.
 constexpr Duration kOverdueLatency = 1s;
 // An attempt that outlasts every failover may be in a queue that its repetitions would keep full.
-// It counts beyond the delay of a longer path.
 constexpr Duration kLossLatency = kMaxDetectionTime;
 // Above the rate that the window implies, so that the window stays the limit.
 constexpr double kPacingGain = 1.25;
@@ -125,9 +123,7 @@ void FlowControl::remove_attempt(RequestPart& part) {
 }
 
 void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) {
-  if (part.charged_bytes == 0 ||
-      now <= part.send_time + overload_window_.get_path_delay() + kOverdueLatency)
-    return;
+  if (part.charged_bytes == 0 || now <= part.send_time + kOverdueLatency) return;
   remove_attempt(part);
   overload_window_.handle_overdue_attempt();
   if (part.operation == Operation::kWrite) overdue_write_bytes_ += get_charge_bytes(part);
@@ -145,8 +141,7 @@ void FlowControl::finish_attempt(RequestPart& part, const ClientReply& reply) {
   const bool is_failover =
       reply.status != ReplyStatus::kOk &&
       std::max(now - part.send_time - reply.server_time, reply.buddy_round_trip) <= kMaxRoundTrip;
-  const Duration loss_latency = overload_window_.get_path_delay() + kLossLatency;
-  if (now >= part.send_time + loss_latency && !is_failover) overload_window_.handle_loss(now);
+  if (now >= part.send_time + kLossLatency && !is_failover) overload_window_.handle_loss(now);
 }
 
 void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply,
@@ -155,30 +150,33 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
   if (reply.advice.is_processor_busy != 0) busy_advice_expiry_ = now + kAdviceLifetime;
   const Duration latency = now - part.send_time;
   // A read's round trip to the buddy is outside its server_time, and a write's is inside.
-  network_time_ = std::max(latency - reply.server_time, Duration::zero()) + reply.buddy_round_trip;
-  min_network_time_ = std::min(min_network_time_, network_time_);
+  const Duration network_time =
+      std::max(latency - reply.server_time, Duration::zero()) + reply.buddy_round_trip;
+  // A delay that remains at the minimum rate is the path's own.
+  if (network_time < min_network_time_ || overload_window_.is_starved(latency)) {
+    min_network_time_ = network_time;
+  }
+  const Duration overload_delay =
+      network_time - min_network_time_ + reply.server_time / kServerTimeDivisor;
   // The upper limit forgets a pause at once.
   mean_latency_ = std::min(mean_latency_ + (latency - mean_latency_) / 8, 2 * latency);
   CongestionWindow::Sample sample{
       .size_bytes = get_charge_bytes(part),
       .send_time = part.send_time,
       .reply_time = now,
-      .delay = network_time_ + reply.server_time / kServerTimeDivisor,
-      .base_delay = min_network_time_,
-      .max_queue_delay = kOverloadQueueDelay,
+      .queue_delay = overload_delay,
+      .max_timely_delay = kOverloadQueueDelay,
       .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
       .max_window_bytes = kMaxBytesInFlight,
       .is_request_overdue =
           part.is_bulk && now >= request_start_time_ + compute_max_send_duration(*part.request)};
   overload_window_.handle_sample(sample);
 
-  const Duration base =
-      base_delay_.add_sample(network_time_, part.send_time, now, is_draining(now));
+  const Duration base = base_delay_.add_sample(network_time, part.send_time, now, is_draining(now));
   if (!part.is_bulk) return;
   sample.bytes_in_flight = bulk_bytes_in_flight_ + sample.size_bytes;
-  sample.delay = network_time_;
-  sample.base_delay = base;
-  sample.max_queue_delay = std::clamp(base * 3 / 2, kMinBulkQueueDelay, kMaxBulkQueueDelay);
+  sample.queue_delay = network_time - base;
+  sample.max_timely_delay = std::clamp(base * 3 / 2, kMinBulkQueueDelay, kMaxBulkQueueDelay);
   bulk_reply_time_ = now;
   if (static_cast<double>(bulk_window_.get_size_bytes()) <
       kDemandFactor * demand_.get_needed_bytes(mean_latency_)) {
@@ -186,7 +184,7 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
     // event loop has no capacity for that.
     const bool has_backlog =
         now > part.request->submit_time + kOverdueLatency && now >= busy_advice_expiry_;
-    sample.max_queue_delay = has_backlog ? kOverloadQueueDelay : kQueueDelayBelowDemand;
+    sample.max_timely_delay = has_backlog ? kOverloadQueueDelay : kQueueDelayBelowDemand;
   }
   if (reply.advice.is_contended != 0) {
     sample.max_window_bytes = std::min(
@@ -198,7 +196,6 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
 // Over a long path, growing from one block would take longer than the failover did. A write needs a
 // second round trip for the buddy.
 void FlowControl::handle_path_change(Duration round_trip) {
-  base_delay_ = {};
   if (round_trip > kMaxRoundTrip) return;
   overload_window_.handle_path_change(2 * round_trip, shared_.runtime.get_time());
 }

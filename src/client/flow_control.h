@@ -27,10 +27,9 @@ class FlowControl {
                                                             .restart_bytes = 64 * kKiB,
                                                             .initial_bytes = 32 * kKiB,
                                                             .client_burst_bytes = kMiB,
-                                                            .headroom_bytes = 2 * kMiB,
-                                                            .accepts_varying_delay = true};
+                                                            .headroom_bytes = 2 * kMiB};
   static constexpr CongestionWindow::Limits kBulkLimits{.min_late_duration = 100ms,
-
+                                                        .min_bytes_per_second = 128 * kKiB,
                                                         .initial_bytes = 16 * kKiB,
                                                         .client_burst_bytes = 256 * kKiB};
 
@@ -76,7 +75,6 @@ class FlowControl {
   DemandEstimator demand_;
   MonotonicTime bulk_reply_time_{};
   Duration min_network_time_ = Duration::max();
-  Duration network_time_{};  // Of the latest reply.
   Duration mean_latency_{};
   MonotonicTime next_send_time_{};
   MonotonicTime request_start_time_{};  // When the latest first part of a request was sent.

@@ -1,4 +1,4 @@
-"""Large writes keep the stall bound in a failover to a longer path."""
+"""A longer path is no queue, so the client keeps its requests within the stall bound."""
 
 import time
 
@@ -13,7 +13,21 @@ from timed_export import TimedExport
 pytestmark = needs_packet_delays
 
 
-@known_bug("BBR keeps a connection's former round trip for 10 s", is_intermittent=True)
+@known_bug("above 1 s, the window stays at one block", is_intermittent=True)
+@in_private_namespaces
+def test_round_trip_of_over_a_second_is_not_multiplied(create_cluster):
+    cluster, _ = start_partitionable_cluster(create_cluster, "--servers", 2)
+    delay = PacketDelay(get_hosts(cluster, "gateway"))
+    cluster.create_volume("disk")
+    writer = QueuedWriter(cluster.open_export("disk"), 16, 4 * KIB)
+    writer.measure_longest_write(1)
+    delay.set_round_trip(1.1)
+    longest_seconds = writer.measure_longest_write(25)
+    with check_known_bug():
+        assert longest_seconds <= STALL_BOUND_SECONDS
+
+
+@known_bug("the client keeps the base delay of the former pair", is_intermittent=True)
 @in_private_namespaces
 def test_failover_to_a_slightly_longer_path_fits_the_stall_bound(create_cluster):
     cluster, _ = start_partitionable_cluster(create_cluster, "--servers", 3, "--capacity", "1G")
@@ -29,7 +43,7 @@ def test_failover_to_a_slightly_longer_path_fits_the_stall_bound(create_cluster)
         assert longest_seconds <= STALL_BOUND_SECONDS
 
 
-@known_bug("TCP and the windows start slowly on the new path", is_intermittent=True)
+@known_bug("the bulk window grows from 16 KiB after a failover", is_intermittent=True)
 @in_private_namespaces
 def test_large_write_fits_the_stall_bound_in_a_failover_on_long_links(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)

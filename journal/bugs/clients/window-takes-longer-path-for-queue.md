@@ -1,5 +1,7 @@
 # The client's window took a longer path for a queue
 
+**Still open.** The fix below made other cases worse, and was [undone](../../decisions/queue-or-path.md). Only the change to the bench remains.
+
 **Found by** the models that tested the limits and checked the record, and by the review of the design. A round trip of 1.1 s became a wait of 57 s. A failover to a path that was 10 ms longer stalled a writer
 for 8.2 s, and a write of 1 MiB took 5.5 s in a failover on links of 150 ms. Minimum rates that exceeded a link built a queue of 6 s.
 

@@ -464,6 +464,7 @@ TEST_F(RegressionTest, SlowPrimaryReplacesFullBuddy) {
   start_cluster_with_hung_primary();
   set_disk_conditions(*old_primary, kSlowDisk);
   set_disk_conditions(*old_buddy, {.is_full = true});
+  const Duration start_time = cluster->get_world().get_time();
   // Until the buddy is full, the time depends on the growth of the client's window.
   const auto full_time = std::make_shared<std::optional<Duration>>();
   cluster->get_frame_monitor().add_observer([this, full_time](const ObservedFrame&) {
@@ -475,6 +476,7 @@ TEST_F(RegressionTest, SlowPrimaryReplacesFullBuddy) {
   }
   EXPECT_FALSE(is_member(*old_buddy));
   EXPECT_LT(cluster->get_world().get_time() - full_time->value(), 6 * kSlowDisk.maximum_latency);
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 3500ms);
 }
 
 TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {

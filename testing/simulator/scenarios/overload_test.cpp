@@ -1,12 +1,12 @@
 // Load above the capacity of the network or the disks. See journal/decisions/overload.md.
 
 #include "rpc/peer_messages.h"
-#include "simulator/scenarios/stall_fixture.h"
+#include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
 namespace {
 
-class OverloadTest : public StallTest {
+class OverloadTest : public ScenarioTest {
  protected:
   static constexpr uint64_t kQueueDepth = 128;
 
@@ -55,16 +55,6 @@ class OverloadTest : public StallTest {
     return cluster->run_until([this] { return unfinished_count == 0; }, timeout);
   }
 
-  // The volumes ask for more than their shares, which StallChecker cannot tell from a short queue.
-  [[nodiscard]] bool wait_for_writes_above_capacity(Duration timeout) {
-    const Duration end_time = cluster->get_world().get_time() + timeout;
-    while (!wait_for_writes(end_time - cluster->get_world().get_time())) {
-      if (!clear_stall_violation() || cluster->get_world().get_time() >= end_time) return false;
-    }
-    clear_stall_violation();
-    return true;
-  }
-
   std::vector<VolumeId> volumes;
   size_t unfinished_count = 0;
 };
@@ -80,8 +70,7 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
     start_volumes(kVolumeCount, seed);
     set_data_link_conditions({.bytes_per_second = kBytesPerSecond, .is_queue_shared = true});
     submit_burst();
-    ASSERT_TRUE(wait_for_writes_above_capacity(kTransferTime * 3 / 2))
-        << "unfinished_count=" << unfinished_count;
+    ASSERT_TRUE(wait_for_writes(kTransferTime * 3 / 2)) << "unfinished_count=" << unfinished_count;
   }
 }
 
@@ -125,7 +114,7 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkCausesNoReconfiguration) {
     const uint64_t initial_count = get_counter("control.configuration");
     set_data_link_conditions({.bytes_per_second = 512 * kKiB, .is_queue_shared = true});
     submit_burst();
-    ASSERT_TRUE(wait_for_writes_above_capacity(10min));
+    ASSERT_TRUE(wait_for_writes(10min));
     EXPECT_EQ(get_counter("control.configuration"), initial_count);
   }
 }
