@@ -21,6 +21,10 @@ namespace {
 
 // Reads check the file's path this often. Writes and syncs need a check that follows their start.
 constexpr Duration kPathCheckInterval = 500ms;
+// An extension adds this fraction of the file's size as a hole, so that extensions are rare.
+constexpr uint64_t kExtensionDivisor = 8;
+constexpr std::byte kMarkerByte{0xa5};
+constexpr int kDeallocationFlags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
 
 using FileStatus = struct statx;
 
@@ -56,10 +60,12 @@ struct FileState {
     } else if (std::exchange(status.stx_size, current.stx_size) > current.stx_size) {
       change = "truncated";
     }
-    if (change != nullptr) {
-      path_result = make_error(ErrorCode::kIoError, "{} was {} while it was open", path, change);
-    }
+    if (change != nullptr) record_change(change);
     return path_result;
+  }
+
+  void record_change(const char* change) {
+    path_result = make_error(ErrorCode::kIoError, "{} was {} while it was open", path, change);
   }
 
   Ring& ring;
@@ -70,6 +76,12 @@ struct FileState {
   Result<> path_result;
   std::chrono::steady_clock::time_point path_check_time;
   uint64_t check_count = 0;
+  // The size of a file with allocations exceeds the end of each request. See Extension.
+  bool has_allocations = false;
+  // The running requests that may raise the size, because no Extension has done so for them.
+  size_t extending_request_count = 0;
+  // Set during an Extension: the starts and completions that wait for it.
+  std::optional<std::vector<std::function<void()>>> deferred_actions;
 };
 
 enum class Action { kRead, kWrite, kSync, kAllocate, kDeallocate };
@@ -81,6 +93,7 @@ struct RequestParameters {
   uint64_t size_bytes = 0;  // For kAllocate and kDeallocate.
   std::vector<Buffer> buffers;
   File::Callback callback;
+  bool is_extension_step = false;
 };
 
 // One call of File, which takes several io_uring requests after a short transfer.
@@ -150,6 +163,10 @@ class Request : public std::enable_shared_from_this<Request> {
   }
 
   void finish() {
+    if (parameters_.is_extension_step) return parameters_.callback({});
+    if (file_->deferred_actions && parameters_.action != Action::kRead) {
+      return file_->deferred_actions->push_back([self = shared_from_this()] { self->finish(); });
+    }
     parameters_.callback(
         file_->check_path(parameters_.action == Action::kRead, start_check_count_));
   }
@@ -170,6 +187,73 @@ class Request : public std::enable_shared_from_this<Request> {
   RingOperation operation_{[this](const Completion& done) { handle_result(done.result); }};
 };
 
+void submit_request(const std::shared_ptr<FileState>& file, RequestParameters parameters) {
+  std::allocate_shared<Request>(RecyclingAllocator<Request>(), file, std::move(parameters))
+      ->start();
+}
+
+// Raises the file's size beyond end_bytes. That would hide a truncation from check_path, so it
+// first appends a marker block, and afterwards verifies that the marker lies at the former size.
+// If a step fails, as on a full file system, the size stays lower.
+class Extension : public std::enable_shared_from_this<Extension> {
+ public:
+  Extension(std::shared_ptr<FileState> file, uint64_t end_bytes)
+      : file_(std::move(file)),
+        marker_offset_bytes_(file_->status.stx_size),
+        end_bytes_(end_bytes) {}
+
+  void append_marker() {
+    std::ranges::fill(block_.span(), kMarkerByte);
+    submit_step({.action = Action::kWrite, .flags = RWF_APPEND, .buffers = {block_}},
+                &Extension::raise_size);
+  }
+
+ private:
+  void submit_step(RequestParameters parameters, void (Extension::*next_step)(const Result<>&)) {
+    parameters.is_extension_step = true;
+    parameters.callback = std::bind_front(next_step, shared_from_this());
+    submit_request(file_, std::move(parameters));
+  }
+
+  void raise_size(const Result<>& appended) {
+    if (!appended) return finish(appended);
+    const uint64_t block_count = end_bytes_ / kBlockBytes;
+    submit_step({.action = Action::kAllocate,
+                 .offset_bytes = (block_count + block_count / kExtensionDivisor) * kBlockBytes,
+                 .size_bytes = kBlockBytes},
+                &Extension::read_marker);
+  }
+
+  void read_marker(const Result<>& /*raised*/) {
+    submit_step(
+        {.action = Action::kRead, .offset_bytes = marker_offset_bytes_, .buffers = {block_}},
+        &Extension::verify_marker);
+  }
+
+  void verify_marker(const Result<>& read) {
+    if (read && std::cmp_not_equal(std::ranges::count(block_.span(), kMarkerByte), kBlockBytes))
+      file_->record_change("truncated");
+    submit_step({.action = Action::kDeallocate,
+                 .flags = kDeallocationFlags,
+                 .offset_bytes = marker_offset_bytes_,
+                 .size_bytes = kBlockBytes},
+                &Extension::finish);
+  }
+
+  void finish(const Result<>& /*result*/) {
+    static_cast<void>(file_->check_path(/*is_read=*/false, file_->check_count));
+    const auto actions = std::exchange(file_->deferred_actions, std::nullopt);
+    for (const std::function<void()>& action : *actions) {
+      if (file_->descriptor.is_open()) action();
+    }
+  }
+
+  std::shared_ptr<FileState> file_;
+  const uint64_t marker_offset_bytes_;
+  const uint64_t end_bytes_;
+  const Buffer block_ = Buffer::allocate_aligned(kBlockBytes);
+};
+
 class DirectFile final : public File {
  public:
   explicit DirectFile(FileState state)
@@ -184,6 +268,7 @@ class DirectFile final : public File {
       std::this_thread::yield();
     }
     state_->descriptor = FileDescriptor();
+    state_->deferred_actions.reset();
   }
 
   uint64_t get_initial_size_bytes() const override { return initial_size_bytes_; }
@@ -209,6 +294,7 @@ class DirectFile final : public File {
   }
 
   void allocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
+    state_->has_allocations = true;
     start_request({.action = Action::kAllocate,
                    .offset_bytes = offset_bytes,
                    .size_bytes = size_bytes,
@@ -217,16 +303,39 @@ class DirectFile final : public File {
 
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
     start_request({.action = Action::kDeallocate,
-                   .flags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                   .flags = kDeallocationFlags,
                    .offset_bytes = offset_bytes,
                    .size_bytes = size_bytes,
                    .callback = std::move(callback)});
   }
 
  private:
-  void start_request(RequestParameters parameters) {
-    std::allocate_shared<Request>(RecyclingAllocator<Request>(), state_, std::move(parameters))
-        ->start();
+  void start_request(RequestParameters parameters, bool may_extend = true) {
+    FileState& file = *state_;
+    uint64_t end_bytes = parameters.offset_bytes + parameters.size_bytes;
+    for (const Buffer& buffer : parameters.buffers) end_bytes += buffer.size();
+    const bool may_reach_end =
+        parameters.action == Action::kWrite || parameters.action == Action::kAllocate;
+    if (!may_reach_end || !file.has_allocations || end_bytes < file.status.stx_size)
+      return submit_request(state_, std::move(parameters));
+
+    if (!file.deferred_actions && may_extend && file.extending_request_count == 0 &&
+        file.check_path(/*is_read=*/false, file.check_count)) {
+      if (end_bytes < file.status.stx_size) return submit_request(state_, std::move(parameters));
+      file.deferred_actions.emplace();
+      std::make_shared<Extension>(state_, end_bytes)->append_marker();
+      may_extend = false;
+    }
+    if (file.deferred_actions) {
+      return file.deferred_actions->push_back(
+          std::bind_front(&DirectFile::start_request, this, std::move(parameters), may_extend));
+    }
+    ++file.extending_request_count;
+    parameters.callback = [&file, callback = std::move(parameters.callback)](Result<> result) {
+      --file.extending_request_count;
+      callback(std::move(result));
+    };
+    submit_request(state_, std::move(parameters));
   }
 
   std::shared_ptr<FileState> state_;

@@ -373,6 +373,47 @@ TEST_F(EventLoopTest, FileFailsWritesOnceItsPathChanges) {
   }
 }
 
+TEST_F(EventLoopTest, FileNoticesTruncationBeforeRequestThatRestoresItsSize) {
+  const std::string path = get_path("store");
+  const Buffer block = make_pattern(kBlockBytes, 1);
+  const std::map<std::string, std::function<void(File&, File::Callback)>> requests = {
+      {"allocation", [](File& file, auto done) { file.allocate(4 * kMiB, 4 * kMiB, done); }},
+      {"last block",
+       [&](File& file, auto done) { file.write(4 * kMiB - kBlockBytes, {block}, true, done); }},
+      {"beyond the end",
+       [&](File& file, auto done) { file.write(8 * kMiB, {block}, true, done); }}};
+  for (const auto& [name, start_request] : requests) {
+    std::filesystem::remove(path);
+    const auto file = loop_->open_file(path).value();
+    ASSERT_TRUE(await_file([&](auto done) { file->allocate(0, 4 * kMiB, done); }));
+    const Result<> result = await_file([&](auto done) {
+      start_request(*file, done);
+      // The request reaches the kernel only when the loop runs.
+      std::filesystem::resize_file(path, kMiB);
+    });
+    ASSERT_FALSE(result) << name;
+    EXPECT_THAT(result.error().message, HasSubstr("truncated"));
+  }
+}
+
+TEST_F(EventLoopTest, FileGrowsByConcurrentRequests) {
+  constexpr size_t kRequestCount = 64;
+  const auto file = loop_->open_file(get_path("store")).value();
+  const Buffer block = make_pattern(kBlockBytes, 1);
+  const Buffer expected = Buffer::allocate_zeroed(2 * kRequestCount * kBlockBytes);
+  size_t completed_count = 0;
+  const auto count_completion = [&](const Result<>& result) { completed_count += result ? 1 : 0; };
+  for (uint64_t offset_bytes = 0; offset_bytes < expected.size(); offset_bytes += 2 * kBlockBytes) {
+    file->allocate(offset_bytes, kBlockBytes, count_completion);
+    file->write(offset_bytes + kBlockBytes, {block}, false, count_completion);
+    copy_bytes(block.span(), expected.data() + offset_bytes + kBlockBytes);
+  }
+  ASSERT_TRUE(run_until([&] { return completed_count == 2 * kRequestCount; }));
+  const Buffer actual = make_pattern(expected.size(), 9);
+  ASSERT_TRUE(await_file([&](auto done) { file->read(0, actual, done); }));
+  EXPECT_TRUE(std::ranges::equal(actual.span(), expected.span()));
+}
+
 TEST(SocketAddressTest, ParsesHostAndPort) {
   EXPECT_EQ(parse_host_and_port("[::1]:80").value().host, "::1");
   EXPECT_EQ(parse_host_and_port("example.org:65535").value().port, 65535);

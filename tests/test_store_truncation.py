@@ -2,10 +2,8 @@
 
 import os
 import struct
-import time
 
-from harness import MIB
-from known_bugs import check_known_bug, known_bug
+from harness import MIB, wait_until
 from namespaces import in_private_namespaces, run_tool
 from read_errors import FALLOCATE, UnreliableFile
 from test_damage import get_store
@@ -27,7 +25,6 @@ class TruncatedFile(UnreliableFile):
         return super().execute_request(opcode, body)
 
 
-@known_bug("the allocation restores the file's size before the store compares it")
 @in_private_namespaces
 def test_store_fails_if_it_is_truncated_before_an_allocation(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -46,6 +43,5 @@ def test_store_fails_if_it_is_truncated_before_an_allocation(create_cluster):
                     break
             assert store.is_truncated
             handle.pwrite(os.urandom(MIB), 0)
-            time.sleep(0.5)  # The leader learns of a failed store.
-            with check_known_bug():
-                assert cluster.get_servers()[primary]["state"] == "failed"
+            wait_until(lambda: cluster.get_servers()[primary]["state"] == "failed",
+                       "the truncated store has failed")
