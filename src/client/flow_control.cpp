@@ -196,6 +196,7 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
 // Over a long path, growing from one block would take longer than the failover did. A write needs a
 // second round trip for the buddy.
 void FlowControl::handle_path_change(Duration round_trip) {
+  base_delay_ = {};
   if (round_trip > kMaxRoundTrip) return;
   overload_window_.handle_path_change(2 * round_trip, shared_.runtime.get_time());
 }

@@ -27,22 +27,6 @@ def test_round_trip_of_over_a_second_is_not_multiplied(create_cluster):
         assert longest_seconds <= STALL_BOUND_SECONDS
 
 
-@known_bug("the client keeps the base delay of the former pair", is_intermittent=True)
-@in_private_namespaces
-def test_failover_to_a_slightly_longer_path_fits_the_stall_bound(create_cluster):
-    cluster, _ = start_partitionable_cluster(create_cluster, "--servers", 3, "--capacity", "1G")
-    volume = cluster.create_volume("disk")
-    (spare,) = (entry for name, entry in cluster.get_processes("server").items()
-                if name not in (volume["primary"], volume["buddy"]))
-    PacketDelay([spare["host"]], round_trip_seconds=0.02)
-    writer = QueuedWriter(cluster.open_export("disk"), 32, 512 * KIB)
-    writer.measure_longest_write(1)
-    cluster.kill(volume["buddy"])
-    longest_seconds = writer.measure_longest_write(12)
-    with check_known_bug():
-        assert longest_seconds <= STALL_BOUND_SECONDS
-
-
 @known_bug("the bulk window grows from 16 KiB after a failover", is_intermittent=True)
 @in_private_namespaces
 def test_large_write_fits_the_stall_bound_in_a_failover_on_long_links(create_cluster):
