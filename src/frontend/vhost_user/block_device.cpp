@@ -151,12 +151,16 @@ void BlockDevice::serve_queues() {
   service_timer_->start(kBatchDelay);
 }
 
+// Repetitions come first, and in their original order, across all queues. A write's record stands
+// for the earlier writes that it overlaps, and ends with its slot, so those must finish before it.
 bool BlockDevice::take_request() {
   const bool may_take_new = count_submitted_requests() + held_requests_.size() < kMaxRequestCount;
   has_reached_request_limit_ |= !may_take_new;
   while (!awake_queues_.empty()) {
-    Virtqueue* queue = awake_queues_.front();
-    awake_queues_.pop_front();
+    const auto next = std::ranges::min_element(awake_queues_, {}, &Virtqueue::get_repetition_order);
+    Virtqueue* queue = *next;
+    if (queue->must_await_other_queue()) return false;
+    awake_queues_.erase(next);
     std::optional<DescriptorChain> chain = queue->take_chain(may_take_new);
     if (!chain) continue;
     awake_queues_.push_back(queue);

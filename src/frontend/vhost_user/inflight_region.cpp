@@ -70,18 +70,11 @@ void InflightQueue::record_start(uint16_t head, bool is_new) {
   store_shared(entries_[head].is_inflight, 1);
 }
 
-void InflightQueue::record_repetition(uint16_t head) {
-  if (std::exchange(identities_[head].is_repeated, 1) == 0) ++region_->repeated_count;
-}
-
 WriteIdentity InflightQueue::get_identity(uint16_t head, Runtime& runtime) {
   if (region_->stream == 0) region_->stream = runtime.generate_random() | 1;
   store_shared(header_->stream, region_->stream);
   WriteIdentity identity = identities_[head];
   if (identity.slot != 0) identity.stream = region_->stream;
-  // The queues take turns, so this write may overtake the repetition of an earlier one.
-  if (region_->repeated_count > 0 || !region_->unstarted_queues.empty())
-    identity.follows_overlapping_write = 1;
   return identity;
 }
 
@@ -92,9 +85,7 @@ void InflightQueue::begin_completion(uint16_t head) {
 void InflightQueue::finish_completion(uint16_t head, uint16_t used_index) {
   store_shared(entries_[head].is_inflight, 0);
   store_shared(header_->used_index, used_index);
-  const WriteIdentity identity = std::exchange(identities_[head], {});
-  region_->slots.release_slot(identity.slot);
-  region_->repeated_count -= identity.is_repeated;
+  region_->slots.release_slot(std::exchange(identities_[head], {}).slot);
 }
 
 Result<FileDescriptor> InflightRegion::create_file(InflightDescription& description) {

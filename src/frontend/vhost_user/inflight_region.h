@@ -27,7 +27,6 @@ struct RegionState {
   uint64_t next_order = 0;
   // Those with requests in flight that have not started in this process.
   std::set<const void*> unstarted_queues;
-  size_t repeated_count = 0;  // Of the other queues' requests in flight.
 };
 
 // One queue's part. The front end can change it, so it is read only at a start. Every
@@ -49,7 +48,7 @@ class InflightQueue {
     uint64_t order;
   };
 
-  // Of a stopped queue. Call no method.
+  // Of a stopped queue. Call only has_unstarted_queue.
   InflightQueue() = default;
   InflightQueue(Header& header, std::span<Entry> entries, std::shared_ptr<RegionState> region)
       : header_(&header),
@@ -61,10 +60,17 @@ class InflightQueue {
   // `used_index` is the used ring's.
   std::optional<std::vector<uint16_t>> recover_heads(uint16_t used_index);
 
+  // Whether another queue has requests in flight, and has not started.
+  bool has_unstarted_queue() const {
+    return region_ != nullptr && !region_->unstarted_queues.empty();
+  }
+
   void mark_initialized();
   // Without `is_new`, another host has begun the request, under an identity that is unknown here.
   void record_start(uint16_t head, bool is_new);
-  void record_repetition(uint16_t head);
+  void record_repetition(uint16_t head) { identities_[head].is_repeated = 1; }
+  // The request's position among those of all queues.
+  uint64_t get_order(uint16_t head) const { return identities_[head].number; }
   WriteIdentity get_identity(uint16_t head, Runtime& runtime);
   // The used ring's index is raised between these two.
   void begin_completion(uint16_t head);

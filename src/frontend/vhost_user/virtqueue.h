@@ -62,6 +62,13 @@ class Virtqueue {
     repeated_heads_.push_back(head);
   }
   void repeat_inflight_chains();
+  // The position of the next repetition among the requests of all queues, or UINT64_MAX.
+  uint64_t get_repetition_order() const {
+    return repeated_heads_.empty() ? UINT64_MAX
+                                   : inflight_record_.get_order(repeated_heads_.front());
+  }
+  // Whether a queue that has not started may have to repeat an earlier request.
+  bool must_await_other_queue() const { return inflight_record_.has_unstarted_queue(); }
   // `head` is in flight.
   WriteIdentity get_write_identity(uint16_t head, Runtime& runtime) {
     return inflight_record_.get_identity(head, runtime);
