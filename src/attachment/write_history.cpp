@@ -32,7 +32,7 @@ void add_record(std::vector<WriteRecord>& records, WriteRecord added) {
   auto kept = records.rbegin();
   for (auto record = records.rbegin(); record != records.rend(); ++record) {
     if (record->writer == added.writer) {
-      if (try_join_parts(added, *record)) continue;
+      if (try_join_parts(added, *record) || is_delivered(*record, added)) continue;
       const WriteIdentity& identity = record->identity;
       if (identity.slot == added.identity.slot && !is_same_write(*record, added))
         record->is_finished = 1;
@@ -71,13 +71,15 @@ bool overlaps_range(const WriteRecord& record, uint64_t offset_bytes, uint64_t e
 }
 
 // RecordedAppend takes a record without a length for none.
-WriteRecord make_delivery_record(uint64_t generation, uint64_t number) {
-  return {.identity = {.number = number}, .generation = generation, .length_bytes = 1};
+WriteRecord make_delivery_record(uint64_t writer, uint64_t generation, DeliveredRange delivered) {
+  return {.writer = writer, .generation = generation, .length_bytes = 1, .delivered = delivered};
 }
 
 bool is_delivered(const WriteRecord& record, const WriteRecord& delivery) {
-  return record.identity.digest != 0 && record.generation == delivery.generation &&
-         record.identity.number < delivery.identity.number;
+  const auto& [start, end_number] = delivery.delivered;
+  return record.identity.digest != 0 && record.writer == delivery.writer && end_number != 0 &&
+         start <= record.get_position() &&
+         record.get_position() < WritePosition{delivery.generation, end_number};
 }
 
 void apply_write_entry(AttachmentState& state, const AttachmentState& entry) {

@@ -20,8 +20,9 @@ uint64_t get_writer_number(const proto::Attachment& attachment);
 
 bool overlaps_range(const WriteRecord& record, uint64_t offset_bytes, uint64_t end_bytes);
 
-// Says that the guest of `generation` has the replies to its writes below `number`.
-WriteRecord make_delivery_record(uint64_t generation, uint64_t number);
+// For an attach entry. It has only the members that is_delivered reads.
+WriteRecord make_delivery_record(uint64_t writer, uint64_t generation, DeliveredRange delivered);
+// Whether `delivery`, a record of either kind, shows that the guest has the reply to `record`.
 bool is_delivered(const WriteRecord& record, const WriteRecord& delivery);
 
 // Applies the AttachmentState of a write or zeroing entry.

@@ -104,7 +104,8 @@ struct IdentifiedWrite {
   uint64_t length_bytes = 0;
   Buffer data;                   // Empty for zeros.
   bool is_deallocating = false;  // As write_zeroes.
-  // The view supplies the stream, the number and the slot, unless this has a stream or is_repeated.
+  // The view supplies the stream, the slot and a missing number, unless this has a stream or
+  // is_repeated.
   WriteIdentity identity;
 };
 
@@ -148,9 +149,10 @@ class AttachedVolume {
       return provision_zeroes(request.offset_bytes, request.length_bytes, std::move(callback));
     write(request.offset_bytes, std::move(request.data), std::move(callback));
   }
-  // The guest has received the results of all writes so far, and so will not repeat them. The next
-  // request tells the primary, unless `is_idle` asks for a message of its own.
-  virtual void confirm_delivery(bool /*is_idle*/) {}
+  // For the identity of a write that the caller is about to submit.
+  virtual uint64_t allocate_write_number() { return 0; }
+  // Every later request tells the primary. `needs_notice` also sends a message of its own.
+  virtual void confirm_delivery(DeliveredRange /*delivered*/, bool /*needs_notice*/) {}
   // Describes a non-empty prefix of the range.
   virtual void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                                 Callback<std::vector<BlockStatus>> callback) = 0;

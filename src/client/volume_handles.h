@@ -54,7 +54,10 @@ class AccessView : public AttachedVolume {
   void provision_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<void> callback) override;
   void write_identified(IdentifiedWrite request, Callback<void> callback) override;
-  void confirm_delivery(bool is_idle) override { session_.confirm_delivery(user_, is_idle); }
+  uint64_t allocate_write_number() override { return session_.allocate_write_number(); }
+  void confirm_delivery(DeliveredRange delivered, bool needs_notice) override {
+    session_.confirm_delivery(user_, delivered, needs_notice);
+  }
   void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<std::vector<BlockStatus>> callback) override;
   void detach(Callback<void> callback) override {

@@ -396,7 +396,7 @@ WriteIdentity VolumeSession::identify_attempt(RequestPart& part) {
   VolumeRequest& request = *part.request;
   if (request.identity.stream == 0 && request.identity.is_repeated == 0) {
     request.identity.stream = to_integer(context_.id);
-    request.identity.number = context_.allocate_number();
+    if (request.identity.number == 0) request.identity.number = allocate_write_number();
     request.identity.slot = write_slots_.allocate_slot();
     request.has_session_slot = true;
   }
@@ -432,7 +432,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .flags = request.flags,
                        .acknowledged_epoch = acknowledgement_.epoch,
                        .acknowledged_generation = acknowledgement_.generation};
-  if (request.user != nullptr) header.delivered_number = request.user->delivered_number;
+  if (request.user != nullptr) header.delivered = request.user->delivered;
   if (request.change) header.length_bytes += (part.send_time - request.submit_time) / 1ms;
   if (part.operation == Operation::kReserve) header.length_bytes = table_version_;
   if (!request.has_range() && client_wait_.has_expired()) header.flags |= kWaitExpiredFlag;
@@ -499,9 +499,10 @@ void VolumeSession::announce_readers() {
              .flags = kReaderFlag});
 }
 
-void VolumeSession::confirm_delivery(SessionUser& user, bool is_idle) {
-  user.delivered_number = context_.allocate_number();
-  if (is_idle) send_announcement(user);
+void VolumeSession::confirm_delivery(SessionUser& user, DeliveredRange delivered,
+                                     bool needs_notice) {
+  user.delivered = delivered;
+  if (needs_notice) send_announcement(user);
 }
 
 void VolumeSession::send_announcement(const SessionUser& user) {
@@ -515,7 +516,7 @@ void VolumeSession::send_announcement(const SessionUser& user) {
                               .rollback_count = access.rollback_count,
                               .operation = Operation::kAnnounceReader,
                               .flags = reader_count_ > 0 ? kReaderFlag : 0,
-                              .delivered_number = user.delivered_number};
+                              .delivered = user.delivered};
   primary->send_request(request, {}, *this);
   primary->cancel_request(request.request_id);
 }

@@ -33,8 +33,8 @@ struct SessionUser {
 
   const std::optional<VolumeAccess> access;  // Only a view has one.
   CompletionQueue<VolumeRequest> completions;
-  size_t request_count = 0;       // In the session's queue.
-  uint64_t delivered_number = 0;  // See ClientRequest.
+  size_t request_count = 0;  // In the session's queue.
+  DeliveredRange delivered{.start = {access ? access->generation : 0}};
   std::optional<Error> close_reason;
   std::optional<MonotonicTime> detach_time;
   RequestList detaches;  // They finish once request_count is 0.
@@ -56,8 +56,9 @@ class VolumeSession final : public ServerLink::User,
   void submit(SessionUser& user, VolumeRequest request);
   // Refuses the user's later requests, and calls `callback` once the earlier ones have finished.
   void detach_user(SessionUser& user, AttachedVolume::Callback<void> callback);
-  // See AttachedVolume. `user` has no unfinished write.
-  void confirm_delivery(SessionUser& user, bool is_idle);
+  // These two are as in AttachedVolume.
+  uint64_t allocate_write_number() { return context_.allocate_number(); }
+  void confirm_delivery(SessionUser& user, DeliveredRange delivered, bool needs_notice);
   void set_reconnect_handler(std::function<void()> handler) { on_reconnect_ = std::move(handler); }
   // Fails the current and all later requests, and stops using the network.
   void close(Error error);

@@ -2,6 +2,7 @@
 
 // What lets a primary recognize a repeated write. See docs/protocol.md, "Repeated writes".
 
+#include <compare>
 #include <cstdint>
 
 namespace buddy {
@@ -25,14 +26,33 @@ struct WriteIdentity {
   uint8_t follows_overlapping_write = 0;
   // The client has got an error for a write with this digest, so this one is a new write.
   uint8_t is_digest_reported = 0;
-  // With a digest: how many connections of the generation have broken, modulo 256.
-  uint8_t break_count = 0;
+  uint8_t unused = 0;
+};
+
+// The position of a write with a digest among those of its attachment.
+struct WritePosition {
+  auto operator<=>(const WritePosition&) const = default;
+
+  uint64_t generation = 0;
+  uint64_t number = 0;
+};
+
+// Which replies to writes with a digest have reached an attachment's guest.
+struct DeliveredRange {
+  bool operator==(const DeliveredRange&) const = default;
+
+  // An earlier write may have lost its reply with a connection, and may therefore be repeated.
+  WritePosition start;
+  // The guest has the replies from `start` to before this number of the sender's generation. 0 if
+  // it has none.
+  uint64_t end_number = 0;
 };
 
 // A part of a write that is in the volume's log.
 struct WriteRecord {
   bool operator==(const WriteRecord&) const = default;
   uint64_t get_end_bytes() const { return offset_bytes + length_bytes; }
+  WritePosition get_position() const { return {generation, identity.number}; }
 
   WriteIdentity identity;
   uint64_t writer = 0;  // See get_writer_number.
@@ -42,6 +62,7 @@ struct WriteRecord {
   // These two matter only with a digest. The first: another write has taken the slot.
   uint32_t is_finished = 0;
   uint32_t is_overwritten = 0;  // By another writer, at least in part.
+  DeliveredRange delivered;     // The writer's records in this range end with this one's entry.
 };
 
 }  // namespace buddy

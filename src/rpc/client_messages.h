@@ -135,8 +135,7 @@ struct ClientRequest {
   // The epoch of that sequence, and the highest generation whose request has got one.
   Epoch acknowledged_epoch{};
   uint64_t acknowledged_generation = 0;
-  // The generation's guest has the replies to its writes with a lower WriteIdentity::number.
-  uint64_t delivered_number = 0;
+  DeliveredRange delivered;
 };
 
 enum class ReplyStatus : uint64_t {

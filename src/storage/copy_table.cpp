@@ -32,7 +32,7 @@ void describe_text(OperationCode code, VolumeId volume, std::string_view text, C
   }
 }
 
-constexpr std::array kWriteRecordCodes = {kAddWriteRecord, kContinueWriteRecord,
+constexpr std::array kWriteRecordCodes = {kAddWriteRecord, kContinueWriteRecord, kExtendWriteRecord,
                                           kFinishWriteRecord};
 using WriteRecordArguments = std::array<decltype(Operation::arguments), kWriteRecordCodes.size()>;
 
@@ -313,6 +313,7 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return true;
     case kAddWriteRecord:
     case kContinueWriteRecord:
+    case kExtendWriteRecord:
     case kFinishWriteRecord:
       return apply_write_record(operation, get_last_attachment(state).write_records);
     case kClearSnapshots:

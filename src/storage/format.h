@@ -173,9 +173,10 @@ enum class OperationCode : uint16_t {
   // These two have the same target as kSetAttachReservation.
   kAppendAttachmentTable,  // text_bytes bytes of text
   kSetRollbackSnapshot,    // sequence
-  // Since version 6, with the same target: the three thirds of a further WriteRecord.
+  // Since version 6, with the same target: the four quarters of a further WriteRecord.
   kAddWriteRecord,
   kContinueWriteRecord,
+  kExtendWriteRecord,
   kFinishWriteRecord,
 };
 

@@ -80,6 +80,8 @@ class CommandConnection : public PeerConnection {
  public:
   virtual bool is_open() const = 0;
   virtual bool is_accepting_input() const = 0;
+  // Of all replies so far.
+  virtual uint64_t get_queued_bytes() const { return 0; }
   // Of replies that the client has not taken.
   virtual size_t get_unsent_bytes() const = 0;
   // The further ones that the operating system holds.

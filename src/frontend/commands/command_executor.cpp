@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kRateWindowDuration = 250ms;
 constexpr uint64_t kMinPartBytes = 64 * kKiB;
 constexpr Duration kWindowStallTimeout = 1s;
-constexpr Duration kDeliveryCheckInterval = 100ms;
 
 Result<BufferList> add_empty_data(const Result<>& result) {
   return result.map([] { return BufferList(); });
@@ -27,9 +26,13 @@ AttachedVolume::Callback<BufferList> prepend_parts(const BlockCommand& command,
   };
 }
 
+bool is_shared_writer(const ConnectionGroup& group) {
+  return group.attachment && group.attachment->role() == proto::Attachment::SHARED_WRITER;
+}
+
 bool needs_digest(const BlockRequest& request, const ConnectionGroup& group) {
-  return request.is_modification() && request.identity == WriteIdentity() && group.attachment &&
-         group.attachment->role() == proto::Attachment::SHARED_WRITER;
+  return request.is_modification() && request.identity == WriteIdentity() &&
+         is_shared_writer(group);
 }
 
 uint64_t compute_digest(const BlockRequest& request, const Buffer& payload) {
@@ -52,10 +55,7 @@ CommandExecutor::CommandExecutor(GatewayContext& context, ExportHandle& handle,
         is_allocation_stalled_ = true;
         connection_.resume_input();
       })),
-      delivery_timer_(runtime_.create_timer([this] {
-        if (connection_.is_open() && !try_confirm_delivery(/*is_idle=*/true))
-          delivery_timer_->start(kDeliveryCheckInterval);
-      })) {}
+      deliveries_(runtime_, handle, connection) {}
 
 void CommandExecutor::handle_input() {
   queue_.handle_input();
@@ -73,7 +73,7 @@ bool CommandExecutor::must_await_rate_window(const BlockRequest& request) {
 void CommandExecutor::push_command(BlockRequest request, Buffer payload) {
   request.arrival_time = runtime_.get_time();
   request.initial_throttled_time = handle_.get_volume().get_info().throttled_time;
-  if (delivery_timer_->is_started()) try_confirm_delivery(/*is_idle=*/false);
+  deliveries_.handle_command();
   if (needs_digest(request, handle_.get_group())) {
     request.identity.digest = compute_digest(request, payload);
     request.identity.is_digest_reported =
@@ -82,6 +82,15 @@ void CommandExecutor::push_command(BlockRequest request, Buffer payload) {
   const bool may_be_due = queue_.is_empty() || !request.is_allocating();
   queue_.push({request, std::move(payload)});
   if (may_be_due) execute_due_commands();
+}
+
+void CommandExecutor::stop() {
+  queue_.stop();
+  deliveries_.abandon_replies();
+}
+
+void CommandExecutor::inherit_replies() {
+  if (is_shared_writer(handle_.get_group())) deliveries_.inherit_replies();
 }
 
 CommandExecutor::RateWindow& CommandExecutor::get_rate_window(const BlockRequest& request) {
@@ -119,18 +128,6 @@ void CommandExecutor::watch_allocating_window() {
   if (is_rate_window_full(allocating_window_)) stall_timer_->start(kWindowStallTimeout);
 }
 
-// A peer that closes discards its queue, and another connection's replies may be lost.
-bool CommandExecutor::try_confirm_delivery(bool is_idle) {
-  const ConnectionGroup& group = handle_.get_group();
-  if (has_outstanding_requests() || !queue_.is_empty() || group.is_broken ||
-      group.connections.size() != 1 || connection_.get_unsent_bytes() > 0 ||
-      connection_.get_kernel_queue_bytes() > 0 || connection_.has_peer_closed()) {
-    return false;
-  }
-  handle_.get_volume().confirm_delivery(is_idle);
-  return true;
-}
-
 void CommandExecutor::execute_due_commands() {
   queue_.release_commands([this](BlockCommand& command) { return try_execute_command(command); });
 }
@@ -147,6 +144,8 @@ ExecutionStatus CommandExecutor::try_execute_command(BlockCommand& command) {
     is_waiting_for_rate_window_ = true;
     return ExecutionStatus::kThrottled;
   }
+  if (request.identity.digest != 0 && command.parts == nullptr)
+    command.request.identity.number = deliveries_.add_write();
   if (const uint64_t part_bytes = get_part_bytes(command); part_bytes > 0) {
     submit_part(command, part_bytes);
     return ExecutionStatus::kThrottled;
@@ -222,7 +221,6 @@ void CommandExecutor::submit_modification(const BlockCommand& command, uint64_t 
                         .length_bytes = length_bytes,
                         .is_deallocating = operation == BlockOperation::kDeallocate,
                         .identity = command.request.identity};
-  if (write.identity.digest != 0) write.identity.break_count = handle_.get_group().break_count;
   if (operation == BlockOperation::kWrite)
     write.data = command.payload.slice(command.split_bytes, length_bytes);
   handle_.get_volume().write_identified(std::move(write), std::move(callback));
@@ -257,7 +255,7 @@ void CommandExecutor::report_result(const BlockRequest& request, Result<BufferLi
   } else if (error.code == ErrorCode::kIoError) {
     reported_digests_.insert(request.identity.digest);
   }
-  if (request.identity.digest != 0) delivery_timer_->start(kDeliveryCheckInterval);
+  if (request.identity.digest != 0) deliveries_.finish_write(request.identity.number);
   handlers_.on_finished(request, std::move(result));
 }
 

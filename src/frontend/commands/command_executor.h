@@ -4,6 +4,7 @@
 #include <set>
 
 #include "frontend/commands/command_queue.h"
+#include "frontend/commands/delivery_tracker.h"
 #include "frontend/gateway_context.h"
 
 namespace buddy {
@@ -42,7 +43,10 @@ class CommandExecutor {
   // Requires !is_queue_full(), and a request inside the volume that the attachment may make.
   void push_command(BlockRequest request, Buffer payload);
   // The connection accepts no more input. Discards the commands that have not been submitted.
-  void stop() { queue_.stop(); }
+  void stop();
+  // The connection comes from the gateway's previous process, or moves to the next one.
+  void inherit_replies();
+  void release_replies() { deliveries_.release_replies(); }
 
   bool is_queue_full() const { return queue_.is_full(); }
   bool is_queue_empty() const { return queue_.is_empty(); }
@@ -64,8 +68,6 @@ class CommandExecutor {
   void start_request(RateWindow& window, uint64_t transfer_bytes);
   void finish_request(RateWindow& window, uint64_t transfer_bytes);
   void watch_allocating_window();
-  // Returns false unless the client has taken the replies to all of its writes.
-  bool try_confirm_delivery(bool is_idle);
   void execute_due_commands();
   // A command is throttled while it waits for its rate window or has parts left.
   ExecutionStatus try_execute_command(BlockCommand& command);
@@ -95,8 +97,7 @@ class CommandExecutor {
   // allocating_window_ is full and makes no progress, so later input may have to overtake it.
   bool is_allocation_stalled_ = false;
   const std::unique_ptr<Timer> stall_timer_;
-  // Runs from the result of a write with a digest, until the primary is told of its delivery.
-  const std::unique_ptr<Timer> delivery_timer_;
+  DeliveryTracker deliveries_;
 };
 
 }  // namespace buddy

@@ -93,6 +93,9 @@ ExportHandle::ExportHandle(Runtime& runtime, ConnectionGroupTable& groups,
   CHECK(group_->state == State::kOpen);
   CHECK(group_->connections.empty() || group_->process.has_value());
   group_->connections.push_back(&connection_);
+  // Only a transferred group continues the connections of an earlier generation.
+  WritePosition& start = group_->deliveries.start;
+  if (group_->attachment && start.generation == 0) start = {group_->attachment->generation()};
 }
 
 bool ExportHandle::may_abort_connection() const {
@@ -119,7 +122,6 @@ void ExportHandle::disconnect(const std::function<void()>& on_released) {
 void ExportHandle::handle_close() {
   if (std::erase(group_->connections, &connection_) == 0) return;
   group_->is_broken = true;
-  ++group_->break_count;
   if (group_->connections.empty()) groups_.finish_group(group_);
 }
 

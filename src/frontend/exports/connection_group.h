@@ -13,6 +13,13 @@
 
 namespace buddy {
 
+// What the DeliveryTrackers of a group's connections share.
+struct GroupDeliveries {
+  WritePosition start;  // See DeliveredRange.
+  // Of the open connections' writes whose replies the guest may lack.
+  std::multiset<uint64_t> pending_numbers;
+};
+
 struct ConnectionGroup {
   enum class State {
     kOpening,  // Its marker is being synced, or the primary has not answered.
@@ -40,7 +47,7 @@ struct ConnectionGroup {
   std::vector<PeerConnection*> connections;
   // A connection has ended without a disconnect command of its guest, which may therefore return.
   bool is_broken = false;
-  uint8_t break_count = 0;  // See WriteIdentity.
+  GroupDeliveries deliveries;
   // A connection has moved to the gateway's next process, which ends the attachment.
   bool is_transferred = false;
   std::unique_ptr<RetriedChange> release;  // Only in kReleasing.
@@ -100,6 +107,7 @@ class ExportHandle {
 
   const ConnectionGroup& get_group() const { return *group_; }
   AttachedVolume& get_volume() const { return *group_->data; }
+  GroupDeliveries& get_deliveries() const { return group_->deliveries; }
   // Whether the client can continue after the gateway has closed this connection.
   bool may_abort_connection() const;
 

@@ -50,6 +50,7 @@ void NbdConnection::join_group(std::shared_ptr<ConnectionGroup> group,
        .is_read_only = state.is_read_only(),
        .has_structured_replies = state.has_structured_replies(),
        .meta_contexts = {state.meta_contexts().begin(), state.meta_contexts().end()}});
+  transmission_.value().inherit_replies();
 }
 
 bool NbdConnection::is_quiescent() const {

@@ -67,6 +67,7 @@ class NbdSocket final : public CommandConnection {
   bool has_peer_closed() const override { return !is_open() || stream_->has_peer_closed(); }
   bool has_peer_hung_up() const override { return !is_open() || stream_->has_peer_hung_up(); }
   bool is_disconnecting() const override { return is_input_paused_; }
+  uint64_t get_queued_bytes() const override { return queued_bytes_; }
   size_t get_unsent_bytes() const override { return is_open() ? stream_->get_unsent_bytes() : 0; }
   size_t get_kernel_queue_bytes() const override {
     return is_open() ? stream_->get_kernel_queue_bytes() : 0;

@@ -134,6 +134,7 @@ void NbdTransmission::transfer_state(proto::NbdConnectionState& state) {
   const ByteSpan header = encode_struct(header_);
   append_input(state, state_ == State::kHeader ? header.first(filled_bytes) : header);
   if (state_ == State::kPayload) append_input(state, payload_.span().first(filled_bytes));
+  executor_.release_replies();
   negotiated_.handle->handle_transfer();
 }
 

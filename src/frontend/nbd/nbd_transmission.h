@@ -33,6 +33,8 @@ class NbdTransmission {
   bool is_quiescent() const;
   // Requires is_quiescent(), which then stays true.
   void freeze_input() { input_mode_ = InputMode::kFrozen; }
+  // The connection comes from the gateway's previous process.
+  void inherit_replies() { executor_.inherit_replies(); }
   // Requires freeze_input. Leaves the group.
   void transfer_state(proto::NbdConnectionState& state);
 

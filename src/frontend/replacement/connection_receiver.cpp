@@ -48,9 +48,10 @@ class ConnectionReceiver::Adoption {
 
   void add_connection(ReplacementRecord record) { connections_.push_back(std::move(record)); }
 
-  void handle_end(bool is_broken) {
+  void handle_end(bool is_broken, WritePosition delivery_start = {}) {
     if (std::exchange(has_ended_, true)) return;
     group_.is_broken = is_broken;
+    group_.deliveries.start = delivery_start;
     // A predecessor that has exited ends the groups that have not been requested, too.
     lifetime_.emplace();
     schedule_step(&Adoption::renew_attachment, Duration::zero());
@@ -229,7 +230,9 @@ void ConnectionReceiver::handle_record(ReplacementRecord record) {
                                                               : message.group_end().group_id());
   if (entry == adoptions_.end()) return;
   if (message.has_connection()) return entry->second->add_connection(std::move(record));
-  entry->second->handle_end(message.group_end().is_broken());
+  const proto::ReplacementMessage::GroupEnd& end = message.group_end();
+  entry->second->handle_end(end.is_broken(),
+                            {end.delivery_start_generation(), end.delivery_start_number()});
 }
 
 void ConnectionReceiver::handle_predecessor_exit() {

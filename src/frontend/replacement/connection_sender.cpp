@@ -108,8 +108,11 @@ void ConnectionSender::poll_group(uint64_t id) {
     return pending.timer->start(get_poll_interval(pending.request_time.value()));
   }
   ReplacementRecord record;
-  record.message.mutable_group_end()->set_group_id(id);
-  record.message.mutable_group_end()->set_is_broken(group.is_broken);
+  proto::ReplacementMessage::GroupEnd& end = *record.message.mutable_group_end();
+  end.set_group_id(id);
+  end.set_is_broken(group.is_broken);
+  end.set_delivery_start_generation(group.deliveries.start.generation);
+  end.set_delivery_start_number(group.deliveries.start.number);
   link_.send(std::move(record));
   groups_.erase(id);
 }

@@ -93,7 +93,7 @@ void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
     return send_refusal(request, status);
   }
-  if (request.header.delivered_number != 0 && request.header.generation != 0 &&
+  if (request.header.delivered.end_number != 0 && request.header.generation != 0 &&
       gate_.check_access(request) == ReplyStatus::kOk) {
     record_delivery(request.header);
   }
@@ -532,11 +532,12 @@ void Primary::append_unchanged_table(std::vector<WriteRecord> records) {
   if (is_reported) reported_sequence_ = attachments_.get_sequence();
 }
 
-// A busy client tells each later primary with its next request, and an idle one does not.
+// A write takes its client's deliveries into the log. An idle client sends a notice instead.
 void Primary::record_delivery(const ClientRequest& request) {
-  ambiguity_detector_.record_delivery(request);
+  const WriteRecord delivery = make_delivery_record(get_writer_number(get_writer(request)),
+                                                    request.generation, request.delivered);
+  ambiguity_detector_.record_delivery(delivery);
   if (request.operation != Operation::kAnnounceReader) return;
-  const WriteRecord delivery = make_delivery_record(request.generation, request.delivered_number);
   const auto is_obsolete = [&](const WriteRecord& record) {
     return is_delivered(record, delivery);
   };

@@ -1,6 +1,8 @@
 #include "replication/role/repeated_writes.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 
 #include "common/seeded_bug.h"
 #include "storage/format.h"
@@ -33,7 +35,8 @@ std::optional<WriteRecord> make_write_record(const proto::Attachment& writer,
                      .writer = get_writer_number(writer),
                      .generation = write.generation,
                      .offset_bytes = write.offset_bytes,
-                     .length_bytes = write.length_bytes};
+                     .length_bytes = write.length_bytes,
+                     .delivered = write.delivered};
 }
 
 std::optional<AppliedRange> find_applied_range(const CopyState& copy, const ClientRequest& write) {
@@ -54,21 +57,22 @@ std::optional<AppliedRange> find_applied_range(const CopyState& copy, const Clie
   return longest;
 }
 
-void AmbiguityDetector::record_delivery(const ClientRequest& request) {
-  if (!delivered_numbers_.contains(request.generation)) {
-    std::erase_if(delivered_numbers_, [this](const auto& entry) {
+void AmbiguityDetector::record_delivery(const WriteRecord& delivery) {
+  if (!deliveries_.contains(delivery.generation)) {
+    std::erase_if(deliveries_, [this](const auto& entry) {
       return std::ranges::count(copy_.attachment.write_records, entry.first,
                                 &WriteRecord::generation) == 0;
     });
   }
-  uint64_t& number = delivered_numbers_[request.generation];
-  number = std::max(number, request.delivered_number);
+  deliveries_[delivery.generation] = delivery;
 }
 
 bool AmbiguityDetector::is_known_delivered(const WriteRecord& record) const {
-  const auto number = delivered_numbers_.find(record.generation);
-  return number != delivered_numbers_.end() &&
-         is_delivered(record, make_delivery_record(number->first, number->second));
+  const auto covers_record = std::bind_front(is_delivered, std::cref(record));
+  return std::ranges::any_of(std::views::values(deliveries_), covers_record) ||
+         std::ranges::any_of(copy_.tail, [&](const LogEntry& entry) {
+           return std::ranges::any_of(entry.attachment.write_records, covers_record);
+         });
 }
 
 bool AmbiguityDetector::is_write_ambiguous(const proto::Attachment& writer,
@@ -77,12 +81,6 @@ bool AmbiguityDetector::is_write_ambiguous(const proto::Attachment& writer,
   if (writer.role() != proto::Attachment::SHARED_WRITER) return false;
   if (identity.stream == 0) return identity.is_repeated != 0;
   if (identity.digest == 0 || identity.is_digest_reported != 0) return false;
-  // A renewed generation continues its client's connections.
-  const auto precedes_break = [&](const WriteRecord& record) {
-    return record.generation == write.generation
-               ? record.identity.break_count != identity.break_count
-               : writer.renewed_generation() == 0;
-  };
   const uint64_t number = get_writer_number(writer);
   bool has_original = false;
   bool is_ambiguous = false;
@@ -90,7 +88,8 @@ bool AmbiguityDetector::is_write_ambiguous(const proto::Attachment& writer,
     if (!overlaps_range(record, write.offset_bytes, write.offset_bytes + write.length_bytes))
       return;
     const bool is_original = record.writer == number && record.identity.digest == identity.digest &&
-                             precedes_break(record) && !is_known_delivered(record);
+                             record.get_position() < write.delivered.start &&
+                             !is_known_delivered(record);
     is_ambiguous |=
         is_original ? record.is_overwritten != 0 : has_original && record.writer != number;
     has_original |= is_original;

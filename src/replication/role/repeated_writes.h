@@ -36,8 +36,8 @@ class AmbiguityDetector {
  public:
   explicit AmbiguityDetector(const CopyState& copy) : copy_(copy) {}
 
-  // `request` is from the client of its generation.
-  void record_delivery(const ClientRequest& request);
+  // `delivery` is from the client of its generation.
+  void record_delivery(const WriteRecord& delivery);
   // Requires that find_applied_range has found nothing.
   bool is_write_ambiguous(const proto::Attachment& writer, const ClientRequest& write) const;
 
@@ -45,8 +45,8 @@ class AmbiguityDetector {
   bool is_known_delivered(const WriteRecord& record) const;
 
   const CopyState& copy_;
-  // ClientRequest::delivered_number by generation. Only that of an idle client enters the log.
-  std::map<uint64_t, uint64_t> delivered_numbers_;
+  // The latest one by generation. That of a read does not enter the log.
+  std::map<uint64_t, WriteRecord> deliveries_;
 };
 
 }  // namespace buddy

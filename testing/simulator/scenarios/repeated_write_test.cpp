@@ -172,7 +172,8 @@ TEST_F(RepeatedWriteTest, WriteWhoseReplyWasDeliveredIsNotRepeated) {
   Writer first = add_writer("first");
   const IdentifiedWrite write = make_write('a', {.digest = 1});
   ASSERT_TRUE(write_identified(first, write));
-  first.handle->confirm_delivery(/*is_idle=*/true);
+  first.handle->confirm_delivery({.end_number = first.handle->allocate_write_number()},
+                                 /*needs_notice=*/true);
   ASSERT_TRUE(write_block(add_writer("second").handle, 'b'));
   fail_primary();
   reopen_token(first);
