@@ -34,6 +34,9 @@ struct VolumeRequest {
   bool has_session_slot = false;                    // The session has supplied `identity`.
   std::shared_ptr<proto::AttachmentChange> change;  // For kChangeAttachments.
   SessionUser* user = nullptr;                      // Null for the session's own requests.
+  // Attempts with a higher request_id were sent after the submission, also of merged_writes.
+  uint64_t submit_number = 0;
+  uint64_t submit_read_count = 0;  // See ClientRequest. From the first reply to such an attempt.
   MonotonicTime submit_time{};
   MonotonicTime deadline{};
   std::optional<Error> error;

@@ -69,6 +69,15 @@ void RequestQueue::remove_waiting_requests(const SessionUser* user, RequestList&
   }
 }
 
+void RequestQueue::record_read_count(VolumeRequest& answered, const ClientReply& reply) {
+  const auto record = [&reply](VolumeRequest& request) {
+    if (request.submit_read_count == 0 && request.submit_number < reply.request_id)
+      request.submit_read_count = reply.read_count;
+  };
+  record(answered);
+  if (blocked_count_ > 0) std::ranges::for_each(admitted_, record);
+}
+
 void RequestQueue::remove_blocker(RequestList::iterator blocked) {
   if (--blocked->blocker_count > 0) return;
   --blocked_count_;
@@ -115,6 +124,8 @@ void RequestQueue::admit_request(RequestList::iterator request) {
     std::swap(last_blocker->identity, request->identity);
     // Only a write with a digest can be refused without the earlier ones.
     if (last_blocker->identity.digest == 0) request->data = {};
+    last_blocker->submit_number = request->submit_number;
+    last_blocker->submit_read_count = 0;
     last_blocker->merged_writes.splice(last_blocker->merged_writes.end(), waiting_, request);
     return;
   }

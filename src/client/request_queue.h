@@ -26,6 +26,9 @@ class RequestQueue {
   // Moves those requests of `user` that have not been admitted.
   void remove_waiting_requests(const SessionUser* user, RequestList& destination);
 
+  // `reply` is from the current epoch, and answers an attempt of `answered`.
+  void record_read_count(VolumeRequest& answered, const ClientReply& reply);
+
   bool is_empty() const { return admitted_.empty(); }
   RequestList::iterator get_oldest() { return admitted_.begin(); }
   RequestList& get_admitted_requests() { return admitted_; }

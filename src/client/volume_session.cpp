@@ -190,7 +190,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     stalled_tick_count_ = 0;
     has_io_timed_out_ = false;
   }
-  if (reply.epoch == route_->get_epoch()) read_count_ = std::max(read_count_, reply.read_count);
+  if (reply.epoch == route_->get_epoch()) {
+    read_count_ = std::max(read_count_, reply.read_count);
+    queue_.record_read_count(*part->request, reply);
+  }
   if (std::exchange(part->is_deferred, false)) {
     part->request->awaits_space = false;
     resumable_part_count_ = deferred_parts_.size();
@@ -317,6 +320,7 @@ void VolumeSession::enqueue(VolumeRequest request) {
   const MonotonicTime now = context_.runtime.get_time();
   request.deadline = compute_deadline(now, timeout, context_.options.get_submit_delay);
   request.submit_time = now;
+  request.submit_number = context_.last_number;
   queue_.push(std::move(request));
   start_ticks();
   start_ready_parts();
@@ -450,6 +454,7 @@ void VolumeSession::send_part(RequestPart& part) {
     header.epoch = {};
   } else if (request.is_modification()) {
     header.identity = identify_attempt(part);
+    header.submit_read_count = request.submit_read_count;
   }
   primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
 }
@@ -477,6 +482,7 @@ void VolumeSession::send_unsent_parts() {
 
 void VolumeSession::resend_in_new_epoch() {
   read_count_ = 0;
+  for (VolumeRequest& request : queue_.get_admitted_requests()) request.submit_read_count = 0;
   for (RequestPart& part : parts_) part.refusal_count = 0;
   resumable_part_count_ = deferred_parts_.size();
   if (!is_bug_seeded("new_pair_inherits_backlog")) request_age_ = {};

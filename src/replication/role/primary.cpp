@@ -90,6 +90,7 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
       lineage_(host, view, log_, attachments_, reservation_, reader_, hold_) {}
 
 void Primary::handle_request(PendingRequest request) {
+  barrier_.record_arrival();
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
     return send_refusal(request, status);
   }

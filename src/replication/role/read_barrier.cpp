@@ -56,11 +56,19 @@ void ReadBarrier::record_request(const ClientRequest& request,
     return std::ranges::count(writable_generations, entry.first) == 0;
   });
   ++read_count_;
-  if (recent_requests_.size() == kRecentRequestCount) recent_requests_.pop_front();
-  recent_requests_.push_back({generation, {request.offset_bytes, request.length_bytes}});
+  const uint64_t submit_number =
+      is_modification(request.operation) && request.submit_read_count != 0
+          ? std::min(request.submit_read_count, read_count_)
+          : read_count_;
+  if (recent_requests_.size() == kRecentRequestCount) {
+    last_evicted_number_ = recent_requests_.front().number;
+    recent_requests_.pop_front();
+  }
+  recent_requests_.push_back(
+      {read_count_, submit_number, generation, {request.offset_bytes, request.length_bytes}});
   for (Hold& hold : holds_) {
     if (hold.generation != generation && overlaps_request(hold.range, request))
-      hold.read_count = read_count_;
+      hold.read_count = std::max(hold.read_count, submit_number);
   }
   const BucketRange buckets(get_block_range(request));
   for (const uint64_t writer : writable_generations) {
@@ -82,16 +90,16 @@ bool ReadBarrier::is_outdated(const ClientRequest& write) {
         last_reads->second[(buckets.first + index) % kBucketCount] > write.read_count;
   }
   if (!has_later_request) return false;
-  const uint64_t later_count = read_count_ - write.read_count;
-  if (later_count > recent_requests_.size()) {
+  if (write.read_count < last_evicted_number_) {
     const auto hold = find_hold(write);
     return hold == holds_.end() || hold->read_count > write.read_count;
   }
-  return std::any_of(recent_requests_.end() - static_cast<ptrdiff_t>(later_count),
-                     recent_requests_.end(), [&](const RecentRequest& other) {
-                       return other.generation != write.generation &&
-                              overlaps_request(other.range, write);
-                     });
+  const auto first_later =
+      std::ranges::upper_bound(recent_requests_, write.read_count, {}, &RecentRequest::number);
+  return std::any_of(first_later, recent_requests_.end(), [&](const RecentRequest& other) {
+    return other.submit_number > write.read_count && other.generation != write.generation &&
+           overlaps_request(other.range, write);
+  });
 }
 
 bool ReadBarrier::check_write(const ClientRequest& write) {

@@ -8,6 +8,9 @@
 // is refused if a later request overlaps it. Only a client that still waits for the write sends it
 // again. The numbers start at 0 in each epoch, because a request is valid in only one.
 //
+// A write that was submitted before the number n keeps out only the writes with a number below n.
+// The clients of the others were still waiting then, so either order is right.
+//
 // A refusal holds the later overlapping requests until the write returns, so that a busy client
 // cannot starve it.
 
@@ -30,6 +33,9 @@ class ReadBarrier {
   uint64_t get_read_count() const { return read_count_; }
   uint64_t get_hold_count() const { return hold_count_; }
 
+  // Call it for every request, so that its reply has a number that no earlier reply had.
+  void record_arrival() { ++read_count_; }
+
   // `hold_count` is that at the request's arrival. Later holds do not apply, so it cannot starve.
   bool must_hold_request(const ClientRequest& request, uint64_t hold_count);
   // Call it in the step that appends a write, or that searches for the log entries that a read must
@@ -48,11 +54,13 @@ class ReadBarrier {
     uint64_t generation = 0;
     ByteRange range;
     MonotonicTime deadline;
-    // At least the number of the last overlapping request of another generation.
+    // At least the submit_number of every overlapping request of another generation.
     uint64_t read_count = 0;
   };
 
   struct RecentRequest {
+    uint64_t number = 0;
+    uint64_t submit_number = 0;  // At most `number`.
     uint64_t generation = 0;
     ByteRange range;
   };
@@ -68,6 +76,7 @@ class ReadBarrier {
   std::map<uint64_t, std::vector<uint64_t>> last_reads_;
   // The requests with the latest numbers, whose ranges are exact.
   std::deque<RecentRequest> recent_requests_;
+  uint64_t last_evicted_number_ = 0;
   std::vector<Hold> holds_;
 };
 
