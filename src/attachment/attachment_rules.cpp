@@ -49,6 +49,7 @@ proto::AttachmentResult make_result(const Table& table, const Result<const Entry
   visible.clear_recent_changes();
   visible.clear_ended_names();
   visible.clear_ended_successors();
+  visible.clear_epoch_starts();
   for (Entry& entry : *visible.mutable_attachments()) entry.clear_token();
   if (!outcome) {
     result.set_error_code(to_integer(outcome.error().code));

@@ -120,6 +120,18 @@ class NativeClient final : public Client, public ReadSessionSource {
     context_.directory->list_names(std::move(callback));
   }
 
+  AcknowledgementMap list_acknowledgements() const override { return context_.acknowledgements; }
+
+  void add_acknowledgement(uint64_t cluster_id, VolumeId volume,
+                           const Acknowledgement& acknowledgement) override {
+    const auto entry = sessions_.find(volume);
+    if (entry != sessions_.end() && !entry->second->is_closed() &&
+        entry->second->get_info().cluster_id == cluster_id) {
+      return entry->second->add_acknowledgement(acknowledgement);
+    }
+    context_.acknowledgements[{cluster_id, volume}].merge(acknowledgement);
+  }
+
   void look_up_route(const std::string& name, RouteSource::RouteCallback callback) override {
     context_.directory->look_up(name, kRootCell, std::move(callback));
   }

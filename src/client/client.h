@@ -3,6 +3,7 @@
 // The asynchronous native client. The runtime's rules on threads and callbacks apply.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -85,6 +86,23 @@ struct VolumeInfo {
   // For how long, in total, those limits have delayed this client's requests.
   Duration throttled_time{};
 };
+
+// What the replies for one volume have shown to be committed. See ClientRequest.
+struct Acknowledgement {
+  // After a loss of entries, a later epoch has lower sequences.
+  void merge(const Acknowledgement& other) {
+    std::tie(epoch, sequence) =
+        std::max(std::pair(epoch, sequence), std::pair(other.epoch, other.sequence));
+    generation = std::max(generation, other.generation);
+  }
+
+  Epoch epoch{};
+  Sequence sequence = 0;
+  uint64_t generation = 0;  // 0 once the writer has ended.
+};
+
+// By cluster and volume.
+using AcknowledgementMap = std::map<std::pair<uint64_t, VolumeId>, Acknowledgement>;
 
 struct VolumeReservation {
   VolumeId volume{};
@@ -185,6 +203,7 @@ class OpenVolume {
   virtual std::shared_ptr<AttachedVolume> create_view(VolumeAccess access) = 0;
   // Returns the identifier of a WriteHold at the primary, for a snapshot of a group.
   virtual void hold_writes(Callback<uint64_t> callback) = 0;
+  virtual Acknowledgement get_acknowledgement() const { return {}; }
   // Runs after `volume resize --reconnect`. The handler must not destroy the volume.
   virtual void set_reconnect_handler(std::function<void()> handler) = 0;
 };
@@ -228,6 +247,11 @@ class Client {
                                  Callback<void> callback) = 0;
   virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;
   virtual void list_volumes(Callback<std::vector<std::string>> callback) = 0;
+  // Of the volumes that are not open, and whose writer may reconnect.
+  virtual AcknowledgementMap list_acknowledgements() const { return {}; }
+  // For a process that continues another's attachments, and so must notice the loss of its writes.
+  virtual void add_acknowledgement(uint64_t /*cluster_id*/, VolumeId /*volume*/,
+                                   const Acknowledgement& /*acknowledgement*/) {}
   // Leaves the file of route_cache_path to another process.
   virtual void close_route_cache() {}
   virtual void collect_metrics(MetricList& metrics) const = 0;

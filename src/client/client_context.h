@@ -18,13 +18,6 @@ struct ClientCounters {
   uint64_t handover_request_count = 0;
 };
 
-// What the replies for one volume have shown to be committed. See ClientRequest.
-struct Acknowledgement {
-  Epoch epoch{};
-  Sequence sequence = 0;
-  uint64_t generation = 0;
-};
-
 // What the volume sessions of one client share.
 struct ClientContext {
   static constexpr uint64_t kMaxIdleTrafficPerSecond = 20;
@@ -66,8 +59,8 @@ struct ClientContext {
   // Entries are never removed, because links refer to them.
   std::map<DiskId, std::string> addresses;
   std::map<DiskId, ServerLink> links;
-  // Of the ended sessions whose writer may reconnect, by cluster and volume.
-  std::map<std::pair<uint64_t, VolumeId>, Acknowledgement> acknowledgements;
+  // Of the ended sessions whose writer may reconnect.
+  AcknowledgementMap acknowledgements;
   RateLimiter idle_traffic_limiter;
   ClientCounters counters;
   FlowControl::SharedState flow_control{runtime};

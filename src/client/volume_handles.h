@@ -22,6 +22,7 @@ class VolumeHandle final : public OpenVolume,
   void hold_writes(Callback<uint64_t> callback) override {
     submit({.operation = Operation::kHoldWrites, .callback = std::move(callback)});
   }
+  Acknowledgement get_acknowledgement() const override { return session_->get_acknowledgement(); }
   void set_reconnect_handler(std::function<void()> handler) override {
     session_->set_reconnect_handler(std::move(handler));
   }

@@ -527,14 +527,11 @@ void VolumeSession::send_announcement(const SessionUser& user) {
   primary->cancel_request(request.request_id);
 }
 
-// After a loss of entries, a later epoch has lower sequences.
 void VolumeSession::record_acknowledgement(const RequestPart& part, const ClientReply& reply) {
   const SessionUser* user = part.request->user;
   if (reply.committed_sequence == 0 || user == nullptr) return;
-  auto& [epoch, sequence, generation] = acknowledgement_;
-  std::tie(epoch, sequence) = std::max<std::pair<Epoch, Sequence>>(
-      {epoch, sequence}, {reply.epoch, reply.committed_sequence});
-  generation = std::max(generation, user->access.value_or(VolumeAccess()).generation);
+  acknowledgement_.merge(
+      {reply.epoch, reply.committed_sequence, user->access.value_or(VolumeAccess()).generation});
 }
 
 void VolumeSession::reset_backoff(RequestPart& served_part) {

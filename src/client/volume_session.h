@@ -83,6 +83,8 @@ class VolumeSession final : public ServerLink::User,
             throttle_.get_bytes_per_second(),
             throttle_.get_throttled_time(context_.runtime)};
   }
+  const Acknowledgement& get_acknowledgement() const { return acknowledgement_; }
+  void add_acknowledgement(const Acknowledgement& other) { acknowledgement_.merge(other); }
   const std::string& get_name() const { return name_; }
   const std::optional<VolumeRoute>& get_route() const { return route_; }
   bool is_closed() const { return close_reason_.has_value(); }

@@ -83,22 +83,22 @@ Result<> GatewayLoops::take_over(RecordSender send, std::vector<ReplacementRecor
                                  std::function<void()> on_finished) {
   // Loop 0 gets the handshakes.
   std::map<size_t, std::vector<proto::AnnouncedGroup>> groups_by_loop{{0, {}}};
-  const auto sockets_by_loop =
+  const auto records_by_loop =
       std::make_shared<std::array<std::vector<ReplacementRecord>, kLoopCount>>();
   for (ReplacementRecord& record : records) {
     const uint32_t index = record.message.loop_index();
     if (record.message.has_group()) groups_by_loop[index].push_back(record.message.group());
-    if (!record.message.has_vhost_user_socket()) continue;
+    if (!record.message.has_vhost_user_socket() && !record.message.has_acknowledgement()) continue;
     groups_by_loop.try_emplace(index);
-    sockets_by_loop->at(index).push_back(std::exchange(record, {}));
+    records_by_loop->at(index).push_back(std::exchange(record, {}));
   }
   const auto count_finish = make_barrier(groups_by_loop.size(), std::move(on_finished));
   for (const auto& [index, groups] : groups_by_loop) {
     Member& member = members_.at(index);
     member.on_started = [=, &member, index = index, groups = groups] {
       member.gateway->take_over({*member.loop, std::bind_front(send, index)}, groups, count_finish);
-      for (ReplacementRecord& socket : sockets_by_loop->at(index)) {
-        member.gateway->handle_replacement_record(std::move(socket));
+      for (ReplacementRecord& record : records_by_loop->at(index)) {
+        member.gateway->handle_replacement_record(std::move(record));
       }
     };
   }

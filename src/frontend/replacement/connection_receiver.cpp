@@ -221,6 +221,12 @@ ConnectionReceiver::~ConnectionReceiver() = default;
 
 void ConnectionReceiver::handle_record(ReplacementRecord record) {
   const proto::ReplacementMessage& message = record.message;
+  if (message.has_acknowledgement()) {
+    const proto::VolumeAcknowledgement& encoded = message.acknowledgement();
+    return context_.client.add_acknowledgement(
+        encoded.cluster_id(), VolumeId{encoded.volume()},
+        {Epoch{encoded.epoch()}, encoded.sequence(), encoded.generation()});
+  }
   if (message.has_connection() && message.connection().group_id() == 0) {
     std::vector<ReplacementRecord> records;
     records.push_back(std::move(record));

@@ -33,6 +33,19 @@ proto::AnnouncedGroup describe_group(const ConnectionGroup& group) {
   return announced;
 }
 
+void send_acknowledgement(const ReplacementLink& link, uint64_t cluster_id, VolumeId volume,
+                          const Acknowledgement& acknowledgement) {
+  if (acknowledgement.generation == 0) return;
+  ReplacementRecord record;
+  proto::VolumeAcknowledgement& encoded = *record.message.mutable_acknowledgement();
+  encoded.set_cluster_id(cluster_id);
+  encoded.set_volume(to_integer(volume));
+  encoded.set_epoch(to_integer(acknowledgement.epoch));
+  encoded.set_sequence(acknowledgement.sequence);
+  encoded.set_generation(acknowledgement.generation);
+  link.send(std::move(record));
+}
+
 }  // namespace
 
 ConnectionSender::ConnectionSender(GatewayContext& context, ReplacementLink link, Handlers handlers)
@@ -81,6 +94,8 @@ void ConnectionSender::poll_handshakes() {
 
 void ConnectionSender::announce_groups() {
   has_announced_ = true;
+  for (const auto& [key, acknowledgement] : context_.client.list_acknowledgements())
+    send_acknowledgement(link_, key.first, key.second, acknowledgement);
   for (const std::shared_ptr<ConnectionGroup>& group : context_.groups.list_all_groups()) {
     const uint64_t id = groups_.size() + 1;
     ReplacementRecord record;
@@ -106,6 +121,10 @@ void ConnectionSender::poll_group(uint64_t id) {
   }
   if (group.state != ConnectionGroup::State::kEnded) {
     return pending.timer->start(get_poll_interval(pending.request_time.value()));
+  }
+  if (group.volume != nullptr) {
+    const VolumeInfo info = group.volume->get_info();
+    send_acknowledgement(link_, info.cluster_id, info.id, group.volume->get_acknowledgement());
   }
   ReplacementRecord record;
   proto::ReplacementMessage::GroupEnd& end = *record.message.mutable_group_end();

@@ -53,7 +53,10 @@ void LineageExecutor::take_pending_snapshot() {
   // An undecided entry of an earlier primary is reported first, which bounds their number.
   const std::vector<Sequence>& listed = log_.get_copy().snapshots;
   const Sequence newest = std::max(snapshot_sequence_, listed.empty() ? 0 : listed.back());
-  if (newest > lineage.decided_sequence() || !log_.can_append(EntryKind::kSnapshot, 0)) return;
+  if (newest > lineage.decided_sequence() || !attachments_.try_log_epoch_start(/*generation=*/0) ||
+      !log_.can_append(EntryKind::kSnapshot, 0)) {
+    return;
+  }
   snapshot_request_id_ = lineage.snapshots().rbegin()->request_id();
   snapshot_sequence_ = log_.append({.kind = EntryKind::kSnapshot});
   snapshot_hold_id_ = hold_.get_id();

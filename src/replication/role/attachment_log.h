@@ -29,6 +29,13 @@ class AttachmentLog {
 
   ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
 
+  // Whether the entry that was committed at `sequence` in the earlier `epoch` is missing.
+  bool lacks_entry(Epoch epoch, Sequence sequence) const;
+  // Call it before appending another kind of entry for the writer of `generation`, or 0 for none.
+  // The entry may take the sequence of another writer's lost one, which later primaries must still
+  // be able to see. Returns false if the log has no room for the attach entry that this needs.
+  [[nodiscard]] bool try_log_epoch_start(uint64_t generation);
+
   // A full disk does not prevent it.
   bool can_append() const;
   // Keeps the rest of the state.
@@ -39,12 +46,16 @@ class AttachmentLog {
 
  private:
   void load_state(AttachmentState state);
+  bool is_epoch_start_due() const;
+  void add_epoch_start();
 
   PrimaryLog& log_;
   AttachmentState state_;
   proto::AttachmentTable table_;
   std::vector<uint64_t> writable_generations_;
   Sequence sequence_ = 0;
+  const Sequence inherited_sequence_ = log_.get_copy().get_last_sequence();
+  bool is_epoch_start_logged_ = false;
 };
 
 }  // namespace buddy

@@ -29,10 +29,11 @@ std::vector<proto::Attachment*> select_writers(proto::AttachmentTable& table,
   return select_entries(table, [&](const proto::Attachment& entry) {
     const bool is_opened = change.has_open_token() && entry.kind() == proto::Attachment::TOKEN &&
                            entry.token() == change.open_token().token() &&
-                           entry.creation_version() < generation && entry.generation() < generation;
-    const bool is_used =
-        entry.client() == to_integer(request.client) && entry.generation() <= generation;
-    return is_owner(entry) && (is_opened || is_used) && may_give_evidence(*request.peer, entry);
+                           entry.creation_version() < generation;
+    const bool is_used = entry.client() == to_integer(request.client) ||
+                         (change.has_renew() && entry.client() == change.renew().client());
+    return is_owner(entry) && entry.generation() <= generation && (is_opened || is_used) &&
+           may_give_evidence(*request.peer, entry);
   });
 }
 
@@ -40,18 +41,21 @@ std::vector<proto::Attachment*> select_writers(proto::AttachmentTable& table,
 
 bool LossDetector::check_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
-  if (header.acknowledged_epoch >= log_.get_epoch() || header.acknowledged_epoch == Epoch{} ||
-      header.acknowledged_sequence <= inherited_sequence_ || is_bug_seeded("lost_write_is_ignored"))
+  if (header.acknowledged_epoch == Epoch{} ||
+      !attachments_.lacks_entry(header.acknowledged_epoch, header.acknowledged_sequence) ||
+      is_bug_seeded("lost_write_is_ignored")) {
     return true;
+  }
   proto::AttachmentTable table = attachments_.get_table();
   const std::vector<proto::Attachment*> writers = select_writers(table, request);
   if (writers.empty()) return true;
   if (!attachments_.can_append()) return false;
   for (proto::Attachment* writer : writers) {
-    log_event(LogLevel::kError, "writes_lost",
-              "volume={} attachment={} acknowledged_sequence={} last_sequence={} action=\"check "
-              "the volume's data, and attach it again\"",
-              header.volume, writer->name(), header.acknowledged_sequence, inherited_sequence_);
+    log_event(
+        LogLevel::kError, "writes_lost",
+        "volume={} attachment={} acknowledged_epoch={} acknowledged_sequence={} action=\"check "
+        "the volume's data, and attach it again\"",
+        header.volume, writer->name(), header.acknowledged_epoch, header.acknowledged_sequence);
     fenced_generations_.push_back(writer->generation());
     revoke_attachment(table, *writer);
   }

@@ -11,7 +11,6 @@ namespace buddy {
 // fence is in the log, so it outlasts that evidence.
 class LossDetector {
  public:
-  // Create it at the start of the epoch of `log`.
   LossDetector(ReplicaHost& host, const PrimaryLog& log, AttachmentLog& attachments)
       : host_(host), log_(log), attachments_(attachments) {}
 
@@ -28,8 +27,6 @@ class LossDetector {
   ReplicaHost& host_;
   const PrimaryLog& log_;
   AttachmentLog& attachments_;
-  // This epoch's entries may have taken the sequences of the lost ones.
-  const Sequence inherited_sequence_ = log_.get_copy().get_last_sequence();
   std::vector<uint64_t> fenced_generations_;
   bool is_report_due_ = false;
   uint64_t report_session_ = 0;

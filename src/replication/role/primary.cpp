@@ -359,6 +359,7 @@ bool Primary::try_append(PendingRequest& request) {
     return true;
   }
   if (is_limited_by_snapshots(request) || !gate_.try_promote_writer(request) ||
+      !attachments_.try_log_epoch_start(header.generation) ||
       !log_.can_append(kind, range.block_count)) {
     return false;
   }
