@@ -5,6 +5,9 @@
  * A client attempts one write until it gives up, and other clients read or write the same block. If
  * a request that began after that moment has missed the write, the write must never enter the log.
  *
+ * One write of another client may wait. It then keeps out only the attempts whose count is below
+ * that of a request which its client has sent meanwhile.
+ *
  * A sent message is a variable that stays set, so it arrives after any delay or never. There is no
  * clock. A failover keeps the log, and its new primary has counted no request.
  */
@@ -14,12 +17,16 @@
 #define INDEX(epoch, count) ((epoch) * (MAX_READ_COUNT + 1) + (count))
 
 /* The primary. */
-byte epoch, read_count;
+byte epoch, read_count, required_count;
 bool is_in_log;
 
 /* The writer. */
 byte client_epoch, client_read_count;
 bool has_given_up;
+
+/* The waiting write. */
+bool is_submitted, is_submitted_late;
+byte submit_read_count;
 
 /* By epoch and read count. */
 bool is_attempt_sent[INDEX(EPOCH_COUNT, 0)], is_reply_sent[INDEX(EPOCH_COUNT, 0)];
@@ -29,7 +36,7 @@ bool was_write_missed;
 #ifdef REMOVE_COUNT_CHECK
 #define IS_COUNT_CURRENT(count) true
 #else
-#define IS_COUNT_CURRENT(count) (count >= read_count)
+#define IS_COUNT_CURRENT(count) (count >= required_count)
 #endif
 
 #ifdef REMOVE_EPOCH_CHECK
@@ -50,8 +57,15 @@ bool was_write_missed;
 #define IS_WRITE_COUNTED true
 #endif
 
+#ifdef REMOVE_COUNT_OF_ARRIVALS
+#define IS_ARRIVAL_COUNTED false
+#else
+#define IS_ARRIVAL_COUNTED true
+#endif
+
 inline serve_other_client(is_counted) {
   read_count = read_count + is_counted;
+  required_count = (is_counted -> read_count : required_count);
   was_write_missed = was_write_missed || (has_given_up && !is_in_log)
 }
 
@@ -75,7 +89,24 @@ end:
   :: has_given_up = true
   :: d_step { read_count < MAX_READ_COUNT -> serve_other_client(true) } /* A read. */
   :: d_step { read_count < MAX_READ_COUNT -> serve_other_client(IS_WRITE_COUNTED) }
-  :: d_step { epoch + 1 < EPOCH_COUNT -> epoch++; read_count = 0 }
+  :: d_step { !is_submitted -> is_submitted = true; is_submitted_late = has_given_up }
+  :: d_step {
+       is_submitted && read_count < MAX_READ_COUNT ->
+       read_count = read_count + IS_ARRIVAL_COUNTED;
+       submit_read_count = read_count
+     }
+  :: d_step {
+       submit_read_count > 0 ->
+       required_count = (submit_read_count > required_count -> submit_read_count : required_count);
+       was_write_missed = was_write_missed || (is_submitted_late && !is_in_log)
+     }
+  :: d_step {
+       epoch + 1 < EPOCH_COUNT ->
+       epoch++;
+       read_count = 0;
+       required_count = 0;
+       submit_read_count = 0
+     }
   :: d_step {
        client_epoch < epoch ->
        client_epoch++;

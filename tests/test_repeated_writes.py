@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 import struct
+import subprocess
 import time
 
 import nbd
@@ -188,6 +189,73 @@ def test_process_with_two_connections_reverts_no_write(create_cluster):
                 connection.shutdown(socket.SHUT_RDWR)
         try_write(volume.connect(export_name), FIRST_DATA)
         assert volume.read_sector() == SECOND_DATA
+
+
+def reload_gateway(volume):
+    gateway, old_process = volume.gateway, volume.gateway.process
+    gateway.process = subprocess.Popen([*get_host_prefix(volume.host), gateway.executable,
+                                        "gateway", "--config", gateway.config, "--replace"])
+    assert old_process.wait(timeout=60) == 0
+
+
+@pytest.mark.parametrize("event", ["reload", "disconnect_command"])
+@in_private_namespaces
+def test_repetition_on_the_remaining_connection_reverts_no_write(create_cluster, event):
+    volume = SharedVolume(create_cluster)
+    volume.gateway.change_settings(direct_clients=PYTHON_DIRECT_CLIENTS)
+    with volume:
+        export_name = volume.gateway.attach_volume("--shared")
+        first, second = (volume.connect(export_name) for _ in range(2))
+        first.pread(512, 0)
+        with volume.overwrite_unanswered_write(lambda: first.aio_pwrite(FIRST_DATA, 0)):
+            with socket.socket(fileno=os.dup(first.aio_get_fd())) as connection:
+                if event == "disconnect_command":
+                    first.aio_disconnect(0)
+                    time.sleep(0.1)
+                connection.shutdown(socket.SHUT_RDWR)
+        time.sleep(1)
+        if event == "reload":
+            reload_gateway(volume)
+        result = try_write(second, FIRST_DATA)
+        data = volume.read_sector()
+    assert data == SECOND_DATA, f"the repetition returned {result}"
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+@in_private_namespaces
+def test_answered_write_of_a_process_with_two_connections_is_not_ambiguous(create_cluster,
+                                                                           is_reloaded):
+    volume = SharedVolume(create_cluster)
+    volume.gateway.change_settings(direct_clients=PYTHON_DIRECT_CLIENTS)
+    with volume:
+        export_name = volume.gateway.attach_volume("--shared")
+        first, second = (volume.connect(export_name) for _ in range(2))
+        first.pwrite(FIRST_DATA, 0)
+        if is_reloaded:
+            reload_gateway(volume)
+        first.pwrite(THIRD_DATA, 4096)
+        volume.other.pwrite(SECOND_DATA, 0)
+        with socket.socket(fileno=os.dup(first.aio_get_fd())) as connection:
+            connection.shutdown(socket.SHUT_RDWR)
+        assert try_write(second, FIRST_DATA) == "ok"
+
+
+@in_private_namespaces
+def test_answered_trim_of_a_busy_connection_is_not_ambiguous(create_cluster):
+    with SharedVolume(create_cluster) as volume:
+        volume.cluster.run("volume", "limit", "disk", "--iops", 10)
+        export_name = volume.gateway.attach_volume("--shared")
+        writer = volume.connect(export_name)
+        writer.aio_trim(4096, 0)
+        for index in range(100):
+            writer.aio_pwrite(THIRD_DATA, 4096 * (index + 1))
+        while writer.aio_in_flight() > 70:
+            writer.poll(1000)
+        volume.gateway.kill()
+        volume.other.pwrite(SECOND_DATA, 0)
+        volume.start_gateway()
+        volume.connect(export_name).trim(4096, 0)
+        assert volume.read_sector() == bytes(512)
 
 
 @in_private_namespaces

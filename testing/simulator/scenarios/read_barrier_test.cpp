@@ -78,6 +78,17 @@ TEST_F(ReadBarrierTest, DelayedWriteDoesNotFollowALaterWrite) {
   EXPECT_EQ(read_block(reader), 'c');
 }
 
+TEST_F(ReadBarrierTest, DelayedWriteDoesNotFollowALaterWriteThatHasWaited) {
+  const Handle other = add_shared_writer();
+  delay_write();
+  other->read(kOffsetBytes + kBlockBytes, kBlockBytes, [](const auto&) {});
+  // The write of the block waits for that read.
+  ASSERT_TRUE(cluster->wait_for_result<void>(
+      [&](auto callback) { other->write_zeroes(kOffsetBytes, 2 * kBlockBytes, callback); }));
+  cluster->run_for(2s);
+  EXPECT_EQ(read_block(reader), '\0');
+}
+
 TEST_F(ReadBarrierTest, CountOfAnEarlierEpochDoesNotAdmitADelayedWrite) {
   for (int index = 0; index < 10; ++index) ASSERT_TRUE(read_block(writer));
   fail_primary();

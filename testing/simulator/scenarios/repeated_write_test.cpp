@@ -181,6 +181,62 @@ TEST_F(RepeatedWriteTest, WriteWhoseReplyWasDeliveredIsNotRepeated) {
   EXPECT_EQ(read_block(first.handle), 'a');
 }
 
+TEST_F(RepeatedWriteTest, WriteTakesTheDeliveriesSinceTheLastBreakIntoTheLog) {
+  Writer first = add_writer("first");
+  const IdentifiedWrite unanswered = make_write('a', {.digest = 1});
+  const IdentifiedWrite answered = make_write('c', {.digest = 3}, kBlockBytes);
+  ASSERT_TRUE(write_identified(first, unanswered));
+  const uint64_t generation = first.user->volume->get_acknowledgement().generation;
+  const WritePosition start{generation, first.handle->allocate_write_number()};
+  ASSERT_TRUE(write_identified(first, answered));
+  first.handle->confirm_delivery({start, first.handle->allocate_write_number()},
+                                 /*needs_notice=*/false);
+  ASSERT_TRUE(write_identified(first, make_write('d', {.digest = 5}, 2 * kBlockBytes)));
+  ASSERT_TRUE(write_identified(add_writer("second"), make_write('b', {}, 0, 2 * kBlockBytes)));
+  fail_primary();
+  reopen_token(first);
+  EXPECT_EQ(get_error_code(write_identified(first, unanswered)), ErrorCode::kIoError);
+  EXPECT_TRUE(write_identified(first, answered));
+  EXPECT_EQ(read_sectors(first, 8), "bbbbcccc");
+}
+
+TEST_F(RepeatedWriteTest, AmbiguousWriteFailsWithoutThoseThatItWasMergedWith) {
+  Writer first = add_writer("first");
+  const IdentifiedWrite ambiguous = make_write('a', {.digest = 1});
+  ASSERT_TRUE(write_identified(first, ambiguous));
+  ASSERT_TRUE(write_block(add_writer("second").handle, 'b'));
+  reopen_token(first);
+  first.handle->read(kOffsetBytes, kBlockBytes, [](const auto&) {});
+  int success_count = 0;
+  for (const char value : {'c', 'd'}) {
+    first.handle->write_identified(
+        make_write(value, {.digest = static_cast<uint64_t>(value)}),
+        [&](const Result<>& result) { success_count += result ? 1 : 0; });
+  }
+  EXPECT_EQ(get_error_code(write_identified(first, ambiguous)), ErrorCode::kIoError);
+  EXPECT_EQ(read_block(first.handle), 'd');
+  EXPECT_EQ(success_count, 2);
+}
+
+TEST_F(RepeatedWriteTest, ContendingWritersEachGetOneWritePerRoundTrip) {
+  constexpr Duration kRoundTrip = 100ms;
+  constexpr int kWriteCount = 32;
+  const std::vector writers = {add_writer("a"), add_writer("b"), add_writer("c"), add_writer("d")};
+  for (const Writer& writer : writers) set_reply_delay(writer, kRoundTrip);
+  const Duration start_time = cluster->get_world().get_time();
+  size_t success_count = 0;
+  for (const Writer& writer : writers) {
+    // Writes of different lengths are not merged.
+    for (int index = 0; index < kWriteCount; ++index) {
+      writer.handle->write_identified(
+          make_write('w', {}, 0, (1 + index % 2) * kBlockBytes),
+          [&](const Result<>& result) { success_count += result ? 1 : 0; });
+    }
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return success_count == writers.size() * kWriteCount; }));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 3 * kWriteCount * kRoundTrip / 2);
+}
+
 TEST_F(RepeatedWriteTest, RepetitionWithoutIdentityFailsOnlyForASharedWriter) {
   const IdentifiedWrite write = make_write('a', make_repetition({}));
   EXPECT_TRUE(write_identified(add_writer("only", /*is_shared=*/false), write));

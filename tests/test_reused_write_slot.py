@@ -6,7 +6,6 @@ import time
 
 import vhost_user
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import get_hosts
 from test_repeated_writes import FIRST_DATA, SECOND_DATA, THIRD_DATA, SharedVolume, TwoQueueFrontEnd
@@ -36,8 +35,6 @@ class DeepQueueFrontEnd(TwoQueueFrontEnd):
         os.eventfd_write(self.second_kick, 1)
 
 
-@known_bug("a new write's record replaces the one that covers a waiting repetition",
-           is_intermittent=True)
 @in_private_namespaces
 def test_reused_slot_does_not_uncover_a_repeated_write(create_cluster):
     with SharedVolume(create_cluster) as volume:
@@ -49,7 +46,7 @@ def test_reused_slot_does_not_uncover_a_repeated_write(create_cluster):
             guest.wait_for_result(guest.submit(vhost_user.READ, output_bytes=512))
             with volume.network.drop_packets(get_hosts(cluster, "server"), {volume.host},
                                              is_one_way=True):
-                # These delay the repetition of the first write, because the queues take turns.
+                # If the queues took turns, these would delay the repetition of the first write.
                 for index in range(CHAIN_LENGTH + 1):
                     guest.write_on_second_queue(8192 * (index + 2), THIRD_DATA)
                 guest.write_on_second_queue(0, FIRST_DATA * 2)
@@ -67,5 +64,4 @@ def test_reused_slot_does_not_uncover_a_repeated_write(create_cluster):
                              data=THIRD_DATA)
             wait_until(lambda: guest.count_second_results() == guest.second_count,
                        "the writes of queue 1 have finished")
-        with check_known_bug():
-            assert reader.pread(512, 0) == SECOND_DATA
+        assert reader.pread(512, 0) == SECOND_DATA
