@@ -119,6 +119,7 @@ class ConnectionReceiver::Adoption {
     request_time_ = context_.runtime.get_time();
     ReplacementRecord record;
     record.message.set_requested_group(announced_.id());
+    record.message.set_continues_migrations(true);
     receiver_.link_.send(std::move(record));
   }
 

@@ -63,15 +63,7 @@ void ConnectionSender::handle_message(const proto::ReplacementMessage& message) 
   has_successor_started_ |= message.has_started();
   const auto entry = groups_.find(message.requested_group());
   if (entry == groups_.end()) return;
-  PendingGroup& pending = entry->second;
-  pending.request_time = context_.runtime.get_time();
-  for (PeerConnection* connection : std::vector(pending.group->connections)) {
-    if (connection->transferable == nullptr) {
-      connection->close_with_error("the gateway is being replaced");
-    } else {
-      connection->transferable->suspend_requests();
-    }
-  }
+  does_successor_continue_migrations_ = message.continues_migrations();
   poll_group(entry->first);
 }
 
@@ -108,8 +100,28 @@ void ConnectionSender::announce_groups() {
   context_.markers.close_file(lifetime_.guard(handlers_.on_released));
 }
 
+bool ConnectionSender::try_suspend_group(PendingGroup& pending) {
+  const std::vector<PeerConnection*> connections = pending.group->connections;
+  const auto is_migrating = [](const PeerConnection* connection) {
+    return connection->transferable != nullptr && connection->transferable->is_migrating();
+  };
+  if (!does_successor_continue_migrations_ && std::ranges::any_of(connections, is_migrating))
+    return false;
+  pending.suspension_time = context_.runtime.get_time();
+  for (PeerConnection* connection : connections) {
+    if (connection->transferable == nullptr) {
+      connection->close_with_error("the gateway is being replaced");
+    } else {
+      connection->transferable->suspend_requests();
+    }
+  }
+  return true;
+}
+
 void ConnectionSender::poll_group(uint64_t id) {
-  const PendingGroup& pending = groups_.at(id);
+  PendingGroup& pending = groups_.at(id);
+  if (!pending.suspension_time && !try_suspend_group(pending))
+    return pending.timer->start(kMaxPollInterval);
   ConnectionGroup& group = *pending.group;
   const auto is_quiescent = [](const PeerConnection* connection) {
     return connection->transferable != nullptr && connection->transferable->is_quiescent();
@@ -120,7 +132,7 @@ void ConnectionSender::poll_group(uint64_t id) {
     }
   }
   if (group.state != ConnectionGroup::State::kEnded) {
-    return pending.timer->start(get_poll_interval(pending.request_time.value()));
+    return pending.timer->start(get_poll_interval(pending.suspension_time.value()));
   }
   if (group.volume != nullptr) {
     const VolumeInfo info = group.volume->get_info();

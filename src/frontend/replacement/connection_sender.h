@@ -28,12 +28,14 @@ class ConnectionSender {
  private:
   struct PendingGroup {
     std::shared_ptr<ConnectionGroup> group;
-    std::optional<MonotonicTime> request_time;
+    std::optional<MonotonicTime> suspension_time;
     std::unique_ptr<Timer> timer;
   };
 
   void poll_handshakes();
   void announce_groups();
+  // Returns false while a migration of its guest must first end in this process.
+  bool try_suspend_group(PendingGroup& pending);
   void poll_group(uint64_t id);
   void try_transfer(TransferableConnection& connection, uint64_t group_id);
   Duration get_poll_interval(MonotonicTime start_time) const;
@@ -44,6 +46,7 @@ class ConnectionSender {
   const MonotonicTime start_time_;
   bool has_announced_ = false;
   bool has_successor_started_ = false;
+  bool does_successor_continue_migrations_ = false;
   std::map<uint64_t, PendingGroup> groups_;
   const std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;

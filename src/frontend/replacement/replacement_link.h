@@ -36,6 +36,8 @@ struct ReplacementLink {
 // A connection in the predecessor.
 class TransferableConnection {
  public:
+  // Whether its guest's memory holds the state of a live migration that has not ended.
+  virtual bool is_migrating() const { return false; }
   // Starts no further request. The received ones run to their end.
   virtual void suspend_requests() = 0;
   // Whether the suspended connection has no request left.

@@ -37,6 +37,9 @@ class FrontEndConnection final : public TransferableConnection {
 
   // Whether it is open, and no ConnectionGroup or open in progress stands for it.
   bool is_outside_group() const;
+  bool is_migrating() const override {
+    return setup_ != nullptr && setup_->has_started_queue() && memory_.is_logging();
+  }
   void suspend_requests() override { device_->suspend_requests(); }
   bool is_quiescent() const override { return device_ == nullptr || device_->is_quiescent(); }
   std::optional<ReplacementRecord> try_transfer(EventLoop& loop) override;
