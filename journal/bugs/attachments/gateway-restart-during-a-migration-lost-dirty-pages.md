@@ -49,7 +49,7 @@ The last two also need a used ring that begins on a page that the guest never wr
 - **A needless refusal.** If the gateway returned while the guest was paused, QEMU never stopped the queue, and the state stayed. The tester proposed to reset it
   when all pages are marked, but a second crash would then lose those marks unnoticed. The gateway resets it once it finds the whole log cleared, which it checks
   twice a second. A migration that sends all pages faster than that is still refused.
-- **A reload to 0.4.0** leaves the state for good. Clearing it at every handover would leave ordinary reloads unprotected. Clearing it only for 0.4.0 needs a version
+- **A reload to 0.4.0** left the state for good, until [a later fix](../clients/downgrade-during-migration.md). Clearing it at every handover would leave ordinary reloads unprotected. Clearing it only for 0.4.0 needs a version
   in the handover, and would give up the refusal for a source that can lose pages. Neither was built.
 
 **Not the same bug.** The corrupt virtqueues in [the decision on vhost-user](../../decisions/vhost-user.md) had no disconnect, and the differing pages also
