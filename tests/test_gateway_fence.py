@@ -6,7 +6,10 @@ import nbd
 import pytest
 
 from api_client import Api
+from gateways import Gateway
+from harness import GATEWAY_NAME, Cluster, wait_until
 from nbd_tools import get_refusal, start_qemu, try_write
+from upgrades import PREVIOUS_BUDDY
 
 
 @pytest.mark.shared_cluster
@@ -78,3 +81,27 @@ def test_fence_names_a_volume_without_a_primary(cluster, gateway):
     cluster.resume(*members)
     assert "disk" in cluster.run("volume", "fence", "--gateway", gateway.name).stdout
     assert cluster.get_roles("disk") == []
+
+
+def test_fence_beside_previous_servers_names_a_preemptible_token(create_cluster):
+    previous = create_cluster("--servers", 3, executable=PREVIOUS_BUDDY)
+    previous.create_volume("disk")
+    cluster = Cluster(previous.directory)
+    with Gateway(previous, executable=PREVIOUS_BUDDY) as gateway:
+        export_name = gateway.attach_volume("--preempt")
+        assert try_write(gateway.get_uri(export_name), 0x11)
+        assert try_write(previous.get_uri(export_name), 0x22)
+        command = ("volume", "fence", "--gateway", gateway.name)
+        assert "not fenced" in cluster.run(*command, check=False).stderr
+
+        controllers = cluster.get_processes("controller")
+        cluster.stop(*controllers)
+        cluster.start(*controllers)
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.run_json("volume", "list", "--gateway", GATEWAY_NAME),
+                   "the primary has reported the attachment")
+        result = cluster.run(*command, check=False)
+        assert result.returncode == 1 and "buddy volume detach disk vm" in result.stdout
+        cluster.run("volume", "detach", "disk", "vm")
+        cluster.run(*command)
+        assert not try_write(gateway.get_uri(export_name), 0x33)

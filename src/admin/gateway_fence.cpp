@@ -64,7 +64,29 @@ void GatewayFence::start_round(CellFence& fence) {
     fence.completeness = reply.and_then([&](const proto::AdminReply& list) {
       return queue_volumes(fence, list.gateway_volumes());
     });
-    advance_round(fence);
+    if (!fence.completeness || reply->gateway_volumes().has_all_candidates())
+      return advance_round(fence);
+    queue_other_volumes(fence, "");
+  });
+}
+
+void GatewayFence::queue_other_volumes(CellFence& fence, const std::string& after_name) {
+  proto::AdminRequest request;
+  request.mutable_list_volumes()->set_after_name(after_name);
+  cells_.call_cell(fence.cell, request, kSurveyTimeouts, [this, &fence](const auto& reply) {
+    if (!reply) {
+      fence.completeness = tl::unexpected(reply.error());
+      return advance_round(fence);
+    }
+    const proto::VolumePage& page = reply->volume_page();
+    std::set<std::string> queued_names;
+    for (const UnfencedVolume& volume : fence.queue) queued_names.insert(volume.name);
+    for (const proto::VolumeDescription& volume : page.volumes()) {
+      if (volume.epoch() != 0 && !queued_names.contains(volume.name()))
+        fence.queue.push_back({volume.name(), false});
+    }
+    if (page.next_after_name().empty()) return advance_round(fence);
+    queue_other_volumes(fence, page.next_after_name());
   });
 }
 

@@ -4,7 +4,7 @@
 //
 // Each cell has rounds. A round gets the volumes that may be attached from the leader's
 // GatewaySurvey, and asks the primary of each. The cell is fenced once one round has had a complete
-// list and every answer.
+// list and every answer. If that list may lack candidates, the round also asks every other volume.
 
 #include <deque>
 #include <list>
@@ -51,6 +51,8 @@ class GatewayFence {
 
   void start_round(CellFence& fence);
   Result<> queue_volumes(CellFence& fence, const proto::GatewayVolumes& list);
+  // Queues the cell's other volumes whose names follow `after_name`, and then advances the round.
+  void queue_other_volumes(CellFence& fence, const std::string& after_name);
   void advance_round(CellFence& fence);
   void fence_volume(CellFence& fence, const UnfencedVolume& volume);
   void end_volume(CellFence& fence, UnfencedVolume volume, const Result<>& result);

@@ -53,6 +53,7 @@ void GatewaySurvey::handle_timer() {
 void GatewaySurvey::send_queries() {
   phase_ = Phase::kCollecting;
   calls_ = std::exchange(waiting_calls_, {});
+  has_all_candidates_ = true;
   for (const Call& call : calls_) attached_volumes_[call.gateway];
   proto::GatewayQuery query;
   query.set_number(++number_);
@@ -71,6 +72,7 @@ void GatewaySurvey::handle_answer(const Disk& sender, const proto::GatewayAnswer
       awaited_disks_.erase(sender.id) == 0) {
     return;
   }
+  has_all_candidates_ &= sender.server->newest_cluster_version >= kVersion8;
   for (int index = 0; index < answer.volumes_size(); ++index) {
     const Volume* volume = context_.state.volumes.find(VolumeId{answer.volumes(index)});
     if (volume != nullptr && !volume->is_unconfirmed && volume->primary == sender.id &&
@@ -116,6 +118,7 @@ proto::GatewayVolumes GatewaySurvey::list_volumes(const std::string& gateway,
                                                   const std::vector<const Volume*>& unanswered) {
   proto::GatewayVolumes list;
   list.set_may_lack_volumes(context_.state.is_restore_unconfirmed);
+  list.set_has_all_candidates(has_all_candidates_);
   const auto add_volume = [&](const Volume& volume, bool is_attached) {
     auto& names =
         *(is_attached ? list.mutable_attached_volumes() : list.mutable_unanswered_volumes());

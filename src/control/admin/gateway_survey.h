@@ -53,6 +53,7 @@ class GatewaySurvey {
   uint64_t number_ = 0;
   std::vector<Call> calls_;
   std::set<DiskId> awaited_disks_;
+  bool has_all_candidates_ = false;  // See GatewayVolumes.
   boost::unordered_flat_set<VolumeId> answered_volumes_;
   std::map<std::string, std::set<VolumeId>> attached_volumes_;  // By gateway.
   std::unique_ptr<Timer> timer_;
