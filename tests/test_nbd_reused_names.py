@@ -240,18 +240,3 @@ def test_unidentified_reader_is_refused_by_a_gateway_without_its_marker(cluster,
         reuse_name(cluster)
         gateway.start()
         assert reader.read() is None
-
-
-@shared_cluster
-@pytest.mark.usefixtures("snapshot")
-def test_reload_records_a_reader_that_the_volume_does_not_know(cluster):
-    with (Gateway(cluster, "tcp") as gateway,
-          start_qemu_io(gateway.get_qemu_options("disk+ro", 2), "-r") as reader):
-        cluster.run("volume", "unlock", "disk", "--force")  # Release 0.4.0 has no record either.
-        gateway.replace()
-        assert reader.read() == 0x11
-        gateway.kill()
-        gateway.delete_state()
-        roll_back_volume(cluster)
-        gateway.start()
-        assert reader.read() is None

@@ -4,7 +4,6 @@
 #include <charconv>
 
 #include "attachment/change_rules.h"
-#include "attachment/reader_records.h"
 #include "attachment/role_transitions.h"
 #include "common/check.h"
 #include "common/seeded_bug.h"
@@ -26,7 +25,7 @@ constexpr size_t kMaxFencedEntryBytes =
     kMaxAttachmentNameBytes + kMaxGatewayNameBytes + kMaxAttachmentDescriptionBytes + 160;
 constexpr size_t kMaxReaderRecordBytes = 32;
 static_assert(kMaxAttachmentCount * kMaxFencedEntryBytes +
-                  kMaxReaderRecordCount * kMaxReaderRecordBytes <
+                  kMaxReaderRecordCount * kMaxReaderRecordBytes + kExportFilterBytes + 4 <
               kMaxAdmittedTableBytes);
 
 // Every table that enters the log passes through this.
@@ -223,7 +222,8 @@ Table begin_rollback(Table table) {
 
 std::string make_inherited_table(Table table) {
   revoke_all(table);
-  if ((table.attachments().empty() && table.readers().empty() && !table.is_locked()) ||
+  if ((table.attachments().empty() && table.readers().empty() && table.outdated_exports().empty() &&
+       !table.is_locked()) ||
       is_bug_seeded("deletion_forgets_clients")) {
     return "";
   }
@@ -232,7 +232,7 @@ std::string make_inherited_table(Table table) {
   inherited.set_version(table.version() + 1);
   inherited.set_is_locked(table.is_locked());
   *inherited.mutable_attachments() = table.attachments();
-  *inherited.mutable_readers() = table.readers();
+  inherit_readers(inherited, table);
   return encode_table(finish_table(std::move(inherited)));
 }
 
@@ -251,7 +251,7 @@ bool is_inherited_table(const std::string& encoded) {
   Table expected;
   expected.set_version(table->version());
   expected.set_is_locked(table->is_locked());
-  *expected.mutable_readers() = table->readers();
+  inherit_readers(expected, *table);
   for (const Entry& entry : table->attachments()) {
     // A later attachment must not get the same generated name.
     const std::string_view number =
@@ -274,9 +274,7 @@ std::string merge_inherited_tables(const std::string& first, const std::string& 
     if (!table) return make_locked_table();
     merged.set_version(std::max(merged.version(), table->version()));
     merged.set_is_locked(merged.is_locked() || table->is_locked());
-    for (const proto::ReaderRecord& reader : table->readers()) {
-      if (!add_reader(merged, reader, "")) add_unknown_readers(merged);
-    }
+    inherit_readers(merged, *table);
     for (const Entry& entry : table->attachments()) {
       const auto has_same_process = [&](const Entry& other) {
         return is_same_process(other.process(), entry.process());

@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "attachment/attachment_table.h"
+#include "attachment/reader_records.h"
 #include "common/identifiers.h"
 #include "common/units.h"
 #include "common/version.h"
@@ -28,6 +29,7 @@ struct ChangeContext {
   std::function<uint64_t()> generate_random;
   ClusterVersion cluster_version = kReleaseVersions.max;
   WallTime wall_time;
+  SnapshotDeletionCheck is_snapshot_deleted;
 };
 
 struct ChangeDecision {

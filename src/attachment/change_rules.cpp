@@ -49,7 +49,8 @@ class ChangeRules {
   // B11.
   Outcome inspect(const Change::Inspect& request) {
     if (request.has_added_reader()) {
-      RETURN_IF_ERROR(add_reader(table_, request.added_reader(), volume_name_));
+      RETURN_IF_ERROR(
+          add_reader(table_, request.added_reader(), context_.is_snapshot_deleted, volume_name_));
     }
     return find_token(request.token());
   }
@@ -346,7 +347,7 @@ class ChangeRules {
       end_attachment(table_, *entry);
     }
     table_.clear_is_locked();
-    table_.clear_readers();
+    remove_outdated_readers(table_, context_.is_snapshot_deleted);
     table_.set_unlock_count(table_.unlock_count() + 1);
     table_.set_rollback_count_at_unlock(table_.rollback_count());
     return nullptr;

@@ -60,6 +60,19 @@ class NativeClient final : public Client, public ReadSessionSource {
                    });
   }
 
+  std::shared_ptr<OpenVolume> open_cached_route(const std::string& name, VolumeId volume) override {
+    const proto::RouteUpdate* cached = route_cache_.find_route(volume);
+    if (cached == nullptr || cached->routes(0).name() != name) return nullptr;
+    const auto session = sessions_.find(volume);
+    if (session != sessions_.end() && is_of_other_cluster(*session->second, cached->routes(0))) {
+      return nullptr;
+    }
+    for (const proto::DiskAddress& address : cached->addresses()) {
+      if (context_.addresses[DiskId{address.disk()}].empty()) use_address(address);
+    }
+    return open_route(cached->routes(0));
+  }
+
   // The subscription is short, because it ties the client to the cluster that answers.
   void check_deletion(VolumeId volume, const std::function<void()>& on_deleted) override {
     DeletionCheck& check = deletion_checks_[volume];
@@ -223,20 +236,6 @@ class NativeClient final : public Client, public ReadSessionSource {
     session = std::make_shared<VolumeSession>(context_, active_sessions_, route);
     open_volumes_[volume] = handle = std::make_shared<VolumeHandle>(context_.runtime, session);
     return handle;
-  }
-
-  // Null if the cache has no such volume.
-  std::shared_ptr<OpenVolume> open_cached_route(const std::string& name, VolumeId volume) {
-    const proto::RouteUpdate* cached = route_cache_.find_route(volume);
-    if (cached == nullptr || cached->routes(0).name() != name) return nullptr;
-    const auto session = sessions_.find(volume);
-    if (session != sessions_.end() && is_of_other_cluster(*session->second, cached->routes(0))) {
-      return nullptr;
-    }
-    for (const proto::DiskAddress& address : cached->addresses()) {
-      if (context_.addresses[DiskId{address.disk()}].empty()) use_address(address);
-    }
-    return open_route(cached->routes(0));
   }
 
   static bool is_of_other_cluster(const VolumeSession& session, const proto::Route& route) {

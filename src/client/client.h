@@ -230,6 +230,11 @@ class Client {
                              Callback<std::shared_ptr<OpenVolume>> callback) {
     open_volume(name, std::move(callback));
   }
+  // Asks no controller. Null if the route cache has no such volume.
+  virtual std::shared_ptr<OpenVolume> open_cached_route(const std::string& /*name*/,
+                                                        VolumeId /*volume*/) {
+    return nullptr;
+  }
   // Calls `on_deleted` if a controller soon confirms that it has deleted `volume`. A failed lookup
   // does not prove that, because a controller with an empty log knows no name either.
   virtual void check_deletion(VolumeId /*volume*/, const std::function<void()>& /*on_deleted*/) {}

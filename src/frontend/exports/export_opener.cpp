@@ -19,12 +19,6 @@ constexpr Duration kSecondAttemptDelay = 100ms;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 100ms;
 
-proto::AttachmentChange make_inspection() {
-  proto::AttachmentChange change;
-  change.mutable_inspect();
-  return change;
-}
-
 }  // namespace
 
 bool is_access_denied(const Error& error) {
@@ -136,6 +130,14 @@ class ExportOpener::Opening {
     inspect_table();
   }
 
+  // A primary serves a snapshot without its buddy, and has the records of all earlier snapshots.
+  proto::AttachmentChange make_inspection() const {
+    proto::AttachmentChange change;
+    change.set_accepts_provisional_result(name_.is_snapshot());
+    change.mutable_inspect();
+    return change;
+  }
+
   void inspect_table() {
     const auto callback = continue_with<proto::AttachmentResult>(&Opening::handle_table);
     volume_->change_attachments(make_inspection(),
@@ -150,6 +152,7 @@ class ExportOpener::Opening {
 
   void handle_table(const proto::AttachmentResult& result) {
     table_ = result.table();
+    if (result.is_provisional()) return check_readers();
     const auto claim = name_.may_have_markers()
                            ? context_.markers.find_former_claim(name_.get_marker_name(), table_)
                            : std::nullopt;
@@ -167,6 +170,10 @@ class ExportOpener::Opening {
       context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_,
                                      table_.rollback_count_at_unlock());
     }
+    check_readers();
+  }
+
+  void check_readers() {
     if (const Result<> result_of_check = check_markers(); !result_of_check) {
       return fail(result_of_check.error());
     }
@@ -281,10 +288,15 @@ class ExportOpener::Opening {
   void record_reader() {
     if (group_->attachment || !needs_reader_record()) return finish_group();
     group_->marker->may_have_reader_record = true;
-    proto::AttachmentChange change;
+    proto::AttachmentChange change = make_inspection();
     *change.mutable_inspect()->mutable_added_reader() = make_reader_record();
     volume_->change_attachments(change, lifetime_.guard([this](const auto& result) {
-      result ? finish_group() : fail(result.error());
+      if (!result) return fail(result.error());
+      // A primary of release 0.4.0 ignores the record.
+      if (!result->is_provisional() && has_reader(result->table(), make_reader_record()))
+        return finish_group();
+      context_.markers.record_reader_later(*group_->marker);
+      sync_marker(&Opening::finish_group);
     }));
   }
 

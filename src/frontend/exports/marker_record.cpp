@@ -18,6 +18,7 @@ struct StoredMarker {
   uint32_t boot_hash = 0;
   uint32_t pid_namespace = 0;
   uint32_t pid = 0;
+  // Without a process, it holds are_readers_recorded. Release 0.4.0 ignores that, and writes 0.
   uint64_t start_ticks = 0;
   ExportIdentity identity;
   UnlockState last_check;
@@ -46,7 +47,7 @@ std::string encode_marker(const MarkerRecord& record) {
       .boot_hash = process.boot_hash,
       .pid_namespace = process.pid_namespace,
       .pid = process.pid,
-      .start_ticks = process.start_ticks,
+      .start_ticks = record.process ? process.start_ticks : uint64_t{record.are_readers_recorded},
       .identity = record.identity,
       .last_check = record.last_check};
   if (record.former_owner != 0) stored.identity.random_id = record.former_owner;
@@ -62,7 +63,8 @@ std::optional<MarkerRecord> decode_marker(std::string_view encoded) {
                       .last_check = stored.last_check,
                       .is_revoked = (stored.flags & kRevokedFlag) != 0,
                       .was_obsolete = stored.was_obsolete != 0,
-                      .is_former_reader = (stored.flags & kFormerReaderFlag) != 0};
+                      .is_former_reader = (stored.flags & kFormerReaderFlag) != 0,
+                      .are_readers_recorded = stored.has_process == 0 && stored.start_ticks != 0};
   if ((stored.flags & kFormerOwnerFlag) != 0) {
     record.former_owner = std::exchange(record.identity.random_id, 0);
   }

@@ -46,6 +46,8 @@ struct MarkerRecord {
   // neither. See former_claim.h.
   uint64_t former_owner = 0;
   bool is_former_reader = false;
+  // Without a process: the volume has had a committed ReaderRecord for each client that needs one.
+  bool are_readers_recorded = false;
 };
 
 std::string encode_marker(const MarkerRecord& record);

@@ -1,7 +1,7 @@
 #include "frontend/exports/marker_table.h"
 
+#include "attachment/reader_records.h"
 #include "common/check.h"
-#include "common/checksum.h"
 #include "common/seeded_bug.h"
 #include "frontend/exports/export_name.h"
 #include "frontend/exports/former_claim.h"
@@ -14,8 +14,19 @@ using State = MarkerTable::Marker::State;
 
 constexpr Duration kVerifyInterval = 10s;
 
+bool is_snapshot_name(const std::string& export_name) {
+  return export_name.find('@') != std::string::npos;
+}
+
 bool is_obsolete(const MarkerRecord& record, const ExportIdentity& identity) {
   return record.is_revoked || record.identity != identity;
+}
+
+// Only the marker of a volume that is not converted knows its cluster.
+bool is_of_other_volume(const MarkerRecord& record, const ExportIdentity& volume) {
+  return record.identity.volume != volume.volume ||
+         (!is_snapshot_name(record.export_name) && record.identity.random_id != 0 &&
+          record.identity.random_id != volume.random_id);
 }
 
 // An unidentified peer may be any client, and any peer may have been unidentified before.
@@ -51,10 +62,10 @@ bool has_later_unlock(const MarkerRecord& record, const UnlockState& current) {
 // operator had no reason to stop a process or a reader.
 bool was_obsolete_at_unlock(const MarkerRecord& record, const UnlockState& current,
                             uint64_t rollback_count_at_unlock) {
-  const bool is_snapshot = record.export_name.find('@') != std::string::npos;
   return record.is_revoked || record.was_obsolete ||
          record.last_check.identity.volume != current.identity.volume ||
-         (!is_snapshot && record.identity.version < rollback_count_at_unlock);
+         (!is_snapshot_name(record.export_name) &&
+          record.identity.version < rollback_count_at_unlock);
 }
 
 }  // namespace
@@ -111,6 +122,7 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
       marker->record.is_revoked |=
           record->is_revoked || record->identity != marker->record.identity;
       if (record->last_check != marker->record.last_check) marker->record.last_check = {};
+      marker->record.are_readers_recorded &= record->are_readers_recorded;
       file_->store_record(marker->slot, encode_marker(marker->record));
       file_->call_when_durable([this, slot = slot](const Result<>& result) {
         if (result) file_->free_slot(slot);
@@ -122,7 +134,6 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
       marker->record = *record;
       marker->slot = slot;
       marker->state = State::kInUse;
-      if (!record->process) add_reader_record(*marker);
       continue;
     }
     marker = std::make_shared<Marker>(
@@ -132,6 +143,11 @@ Result<> MarkerTable::load_markers(const Result<SlotFile::RecordMap>& records) {
           runtime_, std::bind_front(&MarkerTable::send_former_claim, this, *record), [] {});
     }
     await_exit(*marker);
+  }
+  for (const auto& [key, marker] : markers_) {
+    const MarkerRecord& record = marker->record;
+    if (!record.process && !record.are_readers_recorded && !is_tag_marker(record))
+      record_reader_later(*marker);
   }
   return {};
 }
@@ -238,23 +254,29 @@ bool MarkerTable::has_exited(const std::string& name, const ProcessId& process) 
 proto::ReaderRecord MarkerTable::make_reader_record(const std::string& name,
                                                     const ExportIdentity& identity) const {
   proto::ReaderRecord reader;
-  reader.set_export_hash(compute_checksum(std::as_bytes(std::span(name))) | 1);
-  reader.set_gateway_hash(compute_checksum(std::as_bytes(std::span(gateway_name_))) | 1);
-  reader.set_meaning_hash(compute_checksum(encode_struct(identity)));
+  reader.set_export_hash(hash_reader_name(name));
+  reader.set_gateway_hash(hash_reader_name(gateway_name_));
+  if (is_snapshot_name(name)) {
+    reader.set_snapshot_sequence(identity.version);
+  } else {
+    reader.set_rollback_count(identity.version);
+  }
   return reader;
 }
 
 std::shared_ptr<MarkerTable::Marker> MarkerTable::begin_use(const MarkerRecord& record) {
   std::shared_ptr<Marker>& marker = markers_[{record.export_name, record.process}];
+  const bool are_readers_recorded = marker == nullptr || marker->record.are_readers_recorded;
   if (marker == nullptr) marker = std::make_shared<Marker>(Marker{.slot = file_->allocate_slot()});
   marker->record = record;
+  marker->record.are_readers_recorded = are_readers_recorded;
   marker->may_have_reader_record |=
       !record.process && reader_removals_.erase(record.export_name) != 0;
   marker->state = State::kInUse;
   ++marker->use_count;
   marker->exit_watch.reset();
   marker->exit_report.reset();
-  file_->store_record(marker->slot, encode_marker(record));
+  file_->store_record(marker->slot, encode_marker(marker->record));
   return marker;
 }
 
@@ -338,23 +360,87 @@ void MarkerTable::report_exit(const MarkerRecord& record, const RetriedChange::C
   send_change(record, change, callback);
 }
 
-// The previous process may be of a release that has added none.
-void MarkerTable::add_reader_record(Marker& marker) {
-  proto::AttachmentChange change;
-  *change.mutable_inspect()->mutable_added_reader() =
-      make_reader_record(marker.record.export_name, marker.record.identity);
+void MarkerTable::record_reader_later(Marker& marker) {
+  if (marker.state == State::kRemoved) return;
+  const auto store_flag = [this, &marker](bool are_readers_recorded) {
+    marker.record.are_readers_recorded = are_readers_recorded;
+    file_->store_record(marker.slot, encode_marker(marker.record));
+  };
+  if (marker.record.are_readers_recorded) store_flag(false);
+  marker.may_have_reader_record = true;
+  // An error that ends the attempts leaves the record to the gateway's next start.
+  const auto is_recorded = std::make_shared<bool>(false);
   marker.reader_addition = std::make_unique<RetriedChange>(
-      runtime_, std::bind_front(&MarkerTable::send_change, this, marker.record, change), [] {});
+      runtime_,
+      [this, record = marker.record, is_recorded](const RetriedChange::Callback& callback) {
+        add_reader_record(record, [=](const Result<proto::AttachmentResult>& result) {
+          *is_recorded = result.has_value();
+          callback(result);
+        });
+      },
+      [=] { store_flag(*is_recorded); });
 }
 
-// If this is lost, the record stays until an `unlock`.
+void MarkerTable::add_reader_record(const MarkerRecord& record,
+                                    const RetriedChange::Callback& callback) {
+  client_.open_volume(get_volume_name(record.export_name), [=, this](const auto& volume) {
+    if (!volume) return callback(tl::unexpected(volume.error()));
+    proto::AttachmentChange inspection;
+    inspection.set_accepts_provisional_result(true);
+    inspection.mutable_inspect();
+    send_to_volume(*volume, inspection, [=, this](const Result<proto::AttachmentResult>& state) {
+      if (!state || state->is_provisional()) return callback(state);
+      const proto::AttachmentTable& table = state->table();
+      const UnlockState current{get_export_identity((*volume)->get_info(), table),
+                                table.unlock_count()};
+      // If the readers have gone meanwhile, the removal of their record precedes this change.
+      if (!markers_.contains({record.export_name, std::nullopt}) ||
+          (has_later_unlock(record, current) &&
+           was_obsolete_at_unlock(record, current, table.rollback_count_at_unlock()))) {
+        return callback(state);
+      }
+      proto::ReaderRecord reader = make_reader_record(record.export_name, record.identity);
+      if (is_of_other_volume(record, current.identity)) reader.clear_meaning();
+      proto::AttachmentChange change = inspection;
+      *change.mutable_inspect()->mutable_added_reader() = reader;
+      send_to_volume(*volume, change, [=](const Result<proto::AttachmentResult>& result) {
+        // An outdated record can go straight into the filter. Only release 0.4.0 sends no size.
+        if (!result || has_reader(result->table(), reader) || result->size_bytes() != 0)
+          return callback(result);
+        callback(make_error(ErrorCode::kUnavailable,
+                            "the primary of {:?} runs a release that records no reader",
+                            record.export_name));
+      });
+    });
+  });
+}
+
+// If this is lost, the record stays until it is outdated and an `unlock` follows.
 void MarkerTable::remove_reader_record(const MarkerRecord& record) {
-  proto::AttachmentChange change;
-  *change.mutable_release()->mutable_removed_reader() =
-      make_reader_record(record.export_name, record.identity);
   reader_removals_[record.export_name] = std::make_unique<RetriedChange>(
-      runtime_, std::bind_front(&MarkerTable::send_change, this, record, change),
+      runtime_, std::bind_front(&MarkerTable::send_reader_removal, this, record),
       [this, name = record.export_name] { reader_removals_.erase(name); });
+}
+
+void MarkerTable::send_reader_removal(const MarkerRecord& record,
+                                      const RetriedChange::Callback& callback) {
+  const std::string volume_name = get_volume_name(record.export_name);
+  client_.open_volume(volume_name, [=, this](Result<std::shared_ptr<OpenVolume>> volume) {
+    // Further readers may have come during the lookup.
+    if (markers_.contains({record.export_name, std::nullopt}) || !is_usable())
+      return callback(proto::AttachmentResult());
+    // A key without self-attach cannot look up a volume after its last attachment there.
+    if (!volume && volume.error().code == ErrorCode::kUnauthenticated) {
+      if (auto cached = client_.open_cached_route(volume_name, record.identity.volume))
+        volume = std::move(cached);
+    }
+    if (!volume) return callback(tl::unexpected(volume.error()));
+    proto::AttachmentChange change;
+    change.set_accepts_provisional_result(true);
+    *change.mutable_release()->mutable_removed_reader() =
+        make_reader_record(record.export_name, record.identity);
+    send_to_volume(*volume, change, callback);
+  });
 }
 
 void MarkerTable::send_former_claim(const MarkerRecord& record,
@@ -373,17 +459,17 @@ void MarkerTable::send_change(const MarkerRecord& record, const proto::Attachmen
                               const RetriedChange::Callback& callback) {
   client_.open_volume(get_volume_name(record.export_name), [=, this](const auto& volume) {
     if (!volume) return callback(tl::unexpected(volume.error()));
-    // The readers may have come or gone during the lookup. Later changes follow this one.
-    const bool has_readers = markers_.contains({record.export_name, std::nullopt});
-    if (change.has_release() ? has_readers || !is_usable()
-                             : change.inspect().has_added_reader() && !has_readers) {
-      return callback(proto::AttachmentResult());
-    }
-    const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), *volume);
-    (*volume)->change_attachments(change, [=, this](const auto& result) {
-      callback(result);
-      reporting_volumes_.erase(entry);
-    });
+    send_to_volume(*volume, change, callback);
+  });
+}
+
+void MarkerTable::send_to_volume(const std::shared_ptr<OpenVolume>& volume,
+                                 const proto::AttachmentChange& change,
+                                 const RetriedChange::Callback& callback) {
+  const auto entry = reporting_volumes_.insert(reporting_volumes_.end(), volume);
+  volume->change_attachments(change, [=, this](const auto& result) {
+    callback(result);
+    reporting_volumes_.erase(entry);
   });
 }
 

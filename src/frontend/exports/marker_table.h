@@ -39,7 +39,7 @@ class MarkerTable {
     // For a converted marker. An idle client's attachment needs its gateway too, for a fence and
     // for a key without self-attach.
     std::unique_ptr<RetriedChange> former_claim;
-    std::unique_ptr<RetriedChange> reader_addition;
+    std::unique_ptr<RetriedChange> reader_addition;  // See record_reader_later.
   };
 
   MarkerTable(Runtime& runtime, Client& client, std::string gateway_name);
@@ -79,6 +79,10 @@ class MarkerTable {
   proto::ReaderRecord make_reader_record(const std::string& name,
                                          const ExportIdentity& identity) const;
 
+  // Repeats the addition of the marker's ReaderRecord until that is committed, also after a
+  // restart.
+  void record_reader_later(Marker& marker);
+
   // Requires that check_peer succeeds. Call end_use for the result.
   std::shared_ptr<Marker> begin_use(const MarkerRecord& record);
   // Like begin_use, for a use that the gateway's previous process has begun. Requires is_loading().
@@ -102,11 +106,15 @@ class MarkerTable {
   bool has_exited(const Marker& marker) const;
   void await_exit(Marker& marker);
   void report_exit(const MarkerRecord& record, const RetriedChange::Callback& callback);
-  void add_reader_record(Marker& marker);
+  void add_reader_record(const MarkerRecord& record, const RetriedChange::Callback& callback);
   void remove_reader_record(const MarkerRecord& record);
   void send_former_claim(const MarkerRecord& record, const RetriedChange::Callback& callback);
   void send_change(const MarkerRecord& record, const proto::AttachmentChange& change,
                    const RetriedChange::Callback& callback);
+  void send_reader_removal(const MarkerRecord& record, const RetriedChange::Callback& callback);
+  void send_to_volume(const std::shared_ptr<OpenVolume>& volume,
+                      const proto::AttachmentChange& change,
+                      const RetriedChange::Callback& callback);
   void remove_marker(Marker& marker);
 
   Runtime& runtime_;

@@ -27,6 +27,7 @@ class RetriedChange {
 
   void start_attempt() {
     attempt_(lifetime_.guard([this](const Result<proto::AttachmentResult>& result) {
+      if (result && result->is_provisional()) return timer_->start(kRetryDelay);
       // A key without self-attach loses its right to a volume with its last attachment there.
       if (result || result.error().code == ErrorCode::kNotFound ||
           result.error().code == ErrorCode::kUnauthenticated) {

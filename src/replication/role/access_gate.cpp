@@ -5,6 +5,7 @@
 #include "attachment/former_attachment.h"
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "replication/lineage/snapshot_list.h"
 #include "replication/role/volume_rights.h"
 
 namespace buddy {
@@ -103,7 +104,8 @@ bool AccessGate::try_promote_writer(const PendingRequest& write) {
   return true;
 }
 
-Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t volume_size_bytes) {
+Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t volume_size_bytes,
+                                      const PrimaryLog& log) {
   proto::AttachmentChange change;
   if (!change.ParseFromArray(request.data.data(), static_cast<int>(request.data.size())))
     return {ReplyStatus::kInvalidRequest};
@@ -129,11 +131,23 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
         liveness == Liveness::kAbsent && change.has_open_library() && has_missed_permit(request);
     return must_wait ? Liveness::kUnknown : liveness;
   };
-  ChangeDecision decision =
-      decide_change(attachments_.get_table(), change,
-                    {request.client, probe, [this] { return generate_secret(); },
-                     attachments_.get_cluster_version(), runtime_.get_wall_time()});
+  const auto is_snapshot_deleted = [&copy = log.get_copy()](Sequence snapshot) {
+    return snapshot <= copy.watermark && !has_snapshot(copy, snapshot);
+  };
+  const bool is_provisional = change.accepts_provisional_result() &&
+                              (change.has_inspect() || change.release().has_removed_reader()) &&
+                              !log.get_link().is_reachable();
+  if (is_provisional && change.has_release()) {
+    proto::AttachmentResult result;
+    result.set_is_provisional(true);
+    return {ReplyStatus::kOk, encode_text(result.SerializeAsString()), is_provisional};
+  }
+  ChangeDecision decision = decide_change(
+      attachments_.get_table(), change,
+      {request.client, probe, [this] { return generate_secret(); },
+       attachments_.get_cluster_version(), runtime_.get_wall_time(), is_snapshot_deleted});
   decision.result.set_size_bytes(volume_size_bytes);
+  decision.result.set_is_provisional(is_provisional);
   mask_foreign_clients(*request.peer, decision.result);
   Buffer payload = encode_text(decision.result.SerializeAsString());
   switch (decision.action) {
@@ -142,7 +156,10 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
     case ChangeDecision::Action::kRepeatWithVersion:
       return {ReplyStatus::kVersionMismatch, std::move(payload)};
     case ChangeDecision::Action::kCommit:
-      if (!attachments_.can_append()) return {ReplyStatus::kUnavailable};
+      if (!attachments_.can_append()) {
+        if (is_provisional) break;  // The gateway repeats the change.
+        return {ReplyStatus::kUnavailable};
+      }
       log_admin_change(request, change);
       attachments_.append_table(decision.table);
       break;
@@ -151,7 +168,7 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
   }
   if (change.has_allow_handover() && decision.result.error_code() == 0)
     permit_start_time_ = runtime_.get_time();
-  return {ReplyStatus::kOk, std::move(payload)};
+  return {ReplyStatus::kOk, std::move(payload), is_provisional};
 }
 
 Answer AccessGate::reserve_volume(const PendingRequest& request, uint64_t number) {

@@ -15,6 +15,8 @@ namespace buddy {
 struct Answer {
   ReplyStatus status = ReplyStatus::kOk;
   Buffer payload;
+  // It awaits neither a commit nor the buddy's confirmation.
+  bool is_provisional = false;
 };
 
 class AccessGate {
@@ -33,7 +35,8 @@ class AccessGate {
   // Appends the entry that must precede a client's first write. Returns false if the log is full.
   bool try_promote_writer(const PendingRequest& write);
 
-  Answer change_attachments(const PendingRequest& request, uint64_t volume_size_bytes);
+  Answer change_attachments(const PendingRequest& request, uint64_t volume_size_bytes,
+                            const PrimaryLog& log);
   Answer reserve_volume(const PendingRequest& request, uint64_t number);
   // Returns kOk once the table has the size of a kRequestReconnect.
   ReplyStatus record_reconnect(const PendingRequest& request);

@@ -229,7 +229,7 @@ ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
 Answer Primary::decide_control_request(const PendingRequest& request) {
   switch (request.header.operation) {
     case Operation::kChangeAttachments:
-      return gate_.change_attachments(request, view_.size_bytes);
+      return gate_.change_attachments(request, view_.size_bytes, log_);
     case Operation::kHoldWrites:
       return hold_writes(request);
     case Operation::kReserve:
@@ -270,8 +270,10 @@ void Primary::handle_control_request(PendingRequest request) {
   Answer answer = decide_control_request(request);
   if (answer.status == ReplyStatus::kWaitingForClient)
     report_contested_volume(request.header.volume);
-  if (answer.status != ReplyStatus::kOk && answer.status < ReplyStatus::kAttachedElsewhere)
+  if (answer.is_provisional ||
+      (answer.status != ReplyStatus::kOk && answer.status < ReplyStatus::kAttachedElsewhere)) {
     return host_.send_reply(request, make_reply(request, answer.status), std::move(answer.payload));
+  }
   const bool has_entry = attachments_.get_sequence() != previous_sequence;
   Waiter waiter{std::move(request), has_entry ? 0 : log_.request_confirmation()};
   if (attachments_.is_committed() || is_bug_seeded("change_is_answered_before_commit"))
@@ -570,6 +572,11 @@ void Primary::send_confirmed_replies() {
 }
 
 void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
+  // Only a view ends a reservation. With this status, the client asks the buddy to take over.
+  if (status == ReplyStatus::kRollingBack && host_.get_control_session() == 0 &&
+      reservation_.get_rollback_snapshot() == 0) {
+    status = ReplyStatus::kUnavailable;
+  }
   const bool is_fenced = status == ReplyStatus::kFenced;
   host_.send_reply(request, make_reply(request, status),
                    is_fenced ? loss_detector_.describe_fence(request.header.generation) : Buffer());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attachment/reader_records.h"
 #include "rpc/rights.h"
 
 namespace buddy {
@@ -38,6 +39,14 @@ bool is_within_own_attachments(const Principal& peer, const proto::AttachmentTab
     return change.has_report_exit() && attachment.has_process() &&
            is_same_process(attachment.process(), change.report_exit().process());
   });
+}
+
+// A reader can outlast its gateway's last attachment.
+bool removes_own_reader(const Principal& peer, const proto::AttachmentTable& table,
+                        const Change::Release& release) {
+  return peer.role == KeyRole::kGateway && release.generation() == 0 &&
+         release.removed_reader().gateway_hash() == hash_reader_name(peer.name) &&
+         has_removable_reader(table, release.removed_reader());
 }
 
 }  // namespace
@@ -81,6 +90,11 @@ void mask_foreign_clients(const Principal& peer, proto::AttachmentResult& result
   };
   if (result.has_attachment()) mask_client(*result.mutable_attachment());
   if (!result.has_table()) return;
+  if (peer.role == KeyRole::kGateway && !has_own_attachment(peer, result.table())) {
+    const uint64_t version = result.table().version();
+    result.clear_table();
+    return result.mutable_table()->set_version(version);
+  }
   for (proto::Attachment& attachment : *result.mutable_table()->mutable_attachments())
     mask_client(attachment);
 }
@@ -102,8 +116,10 @@ Result<> check_change_right(const Principal& peer, const proto::AttachmentTable&
         return tl::unexpected(make_unattached_error(peer, change.volume_name()));
       }
       break;
-    case Change::kRenew:
     case Change::kRelease:
+      if (removes_own_reader(peer, table, change.release())) return {};
+      break;
+    case Change::kRenew:
     case Change::kReportExit:
       break;
     default:
