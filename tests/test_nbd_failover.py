@@ -3,6 +3,7 @@
 import random
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -115,3 +116,23 @@ def test_process_reconnects_to_its_running_gateway_without_the_control_plane(clu
         cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
         cluster.kill(*cluster.get_processes("controller"))
         assert guest.write(0x12)
+
+
+def test_second_lookup_of_a_name_has_its_own_timeout(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk")
+    timeout_seconds = 6
+    with Gateway(cluster, io_timeout=f"{timeout_seconds}s") as gateway:
+        def measure_open_seconds():
+            start_time = time.monotonic()
+            with pytest.raises(nbd.Error), connect_uri(gateway.get_uri("disk+ro")):
+                pass
+            return time.monotonic() - start_time
+
+        cluster.kill(*cluster.get_processes("controller"))
+        with ThreadPoolExecutor() as executor:
+            first_open = executor.submit(measure_open_seconds)
+            time.sleep(timeout_seconds - 2)
+            second_open_seconds = measure_open_seconds()
+        assert first_open.result() > timeout_seconds - 1
+    assert second_open_seconds > timeout_seconds - 1

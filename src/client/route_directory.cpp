@@ -75,11 +75,9 @@ void RouteDirectory::look_up(const std::string& name, AnswerCallback callback) {
     });
   }
   const auto [lookup, is_new] = lookups_.try_emplace(name);
-  const bool is_sent = !is_new && !unsent_names_.contains(name);
-  (is_sent ? lookup->second.later_callbacks : lookup->second.callbacks)
-      .push_back(std::move(callback));
+  lookup->second.push_back({compute_deadline(runtime_.get_time(), timeout_, get_submit_delay_),
+                            std::move(callback), !is_new && !unsent_names_.contains(name)});
   if (!is_new) return;
-  lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_, get_submit_delay_);
   unsent_names_.insert(name);
   send_timer_->start(Duration::zero());
   schedule_tick(*expiry_timer_);
@@ -130,13 +128,15 @@ void RouteDirectory::expire_lookups() {
   MonotonicTime now = runtime_.get_time();
   if (!has_session() && !absence_start_time_) absence_start_time_ = now;
   if (!has_session() && is_refusal(connection_->get_last_error())) now = MonotonicTime::max();
-  std::vector<std::string> expired_names;
-  for (const auto& [name, lookup] : lookups_) {
-    if (lookup.deadline <= now) expired_names.push_back(name);
-  }
-  for (const std::string& name : expired_names) {
-    if (!unsent_names_.contains(name)) expired_requests_.insert(name);
-    finish_lookup(name, tl::unexpected(make_lookup_error()));
+  for (auto entry = lookups_.begin(); entry != lookups_.end();) {
+    auto& [name, lookup] = *entry;
+    const auto is_expired = [&](const Waiter& waiter) { return waiter.deadline <= now; };
+    for (Waiter& waiter : lookup) {
+      if (is_expired(waiter)) finish_waiter(waiter, tl::unexpected(make_lookup_error()));
+    }
+    std::erase_if(lookup, is_expired);
+    if (lookup.empty() && unsent_names_.erase(name) == 0) expired_requests_.insert(name);
+    entry = lookup.empty() ? lookups_.erase(entry) : std::next(entry);
   }
   while (!listings_.empty() && listings_.front().deadline <= now) {
     finish_listing(tl::unexpected(make_lookup_error()));
@@ -278,15 +278,19 @@ void RouteDirectory::finish_lookup(const std::string& name, const Result<Answer>
   auto lookup = lookups_.extract(name);
   if (lookup.empty()) return;
   unsent_names_.erase(name);
-  for (AnswerCallback& callback : lookup.mapped().later_callbacks) {
-    const bool is_answer = result || result.error().code == ErrorCode::kNotFound ||
-                           (result.error().code == ErrorCode::kUnauthenticated && has_session());
-    is_answer ? look_up(name, std::move(callback))
-              : lookup.mapped().callbacks.push_back(std::move(callback));
+  const bool is_answer = result || result.error().code == ErrorCode::kNotFound ||
+                         (result.error().code == ErrorCode::kUnauthenticated && has_session());
+  for (Waiter& waiter : lookup.mapped()) {
+    if (waiter.is_late && is_answer) {
+      look_up(name, std::move(waiter.callback));
+    } else {
+      finish_waiter(waiter, result);
+    }
   }
-  for (AnswerCallback& callback : lookup.mapped().callbacks) {
-    callbacks_.push([callback = std::move(callback), result] { callback(result); });
-  }
+}
+
+void RouteDirectory::finish_waiter(Waiter& waiter, const Result<Answer>& result) {
+  callbacks_.push([callback = std::move(waiter.callback), result] { callback(result); });
 }
 
 void RouteDirectory::finish_listing(Result<std::vector<std::string>> result) {

@@ -56,12 +56,13 @@ class RouteDirectory {
   uint32_t get_cell_count() const { return connection_->get_cell_count(); }
 
  private:
-  struct Lookup {
+  struct Waiter {
     MonotonicTime deadline;
-    std::vector<AnswerCallback> callbacks;
-    // They came after the request was sent, so its answer may name a volume deleted before then.
-    std::vector<AnswerCallback> later_callbacks;
+    AnswerCallback callback;
+    // It came after the request was sent, so the answer may name a volume deleted before then.
+    bool is_late = false;
   };
+  using Lookup = std::vector<Waiter>;  // Never empty.
   struct Listing {
     MonotonicTime deadline;
     ListCallback callback;
@@ -84,6 +85,7 @@ class RouteDirectory {
   void handle_answer(const std::string& name, const Result<Answer>& answer);
   void handle_name_page(const Result<proto::NamePage>& page);
   void finish_lookup(const std::string& name, const Result<Answer>& result);
+  void finish_waiter(Waiter& waiter, const Result<Answer>& result);
   void finish_listing(Result<std::vector<std::string>> result);
   void mark_changed(VolumeId volume);
   void send_requests();
