@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import nbd
 import pytest
@@ -177,3 +178,54 @@ def test_cinder_backend_repeats_each_step_and_fails_over(cluster, exit_stack):
         with pytest.raises(ApiError, match="^attached"):
             method("data-copy", *arguments)
     assert api.list_names() == [["data", "data-copy", "root-copy"]]
+
+
+def test_paused_daemon_executes_no_change_whose_caller_has_timed_out(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    api, daemons = Api(cluster), cluster.get_processes("api")
+    volume = api.create_volume("disk", MIB)
+    requests = [("PUT", "/volumes/deleted", {"size_bytes": MIB}),
+                ("POST", f"/gateways/{GATEWAY_NAME}/fence", None)]
+    connections = [api.connect() for _ in requests]
+    for connection in connections:
+        api.send("GET", "/status", connection=connection)
+        connection.sock.settimeout(0.1)
+    cluster.pause(*daemons)
+    for (method, path, body), connection in zip(requests, connections):
+        with pytest.raises(TimeoutError):
+            api.send(method, path, body, connection)
+        connection.close()
+
+    cluster.create_volume("deleted")
+    cluster.run("volume", "delete", "deleted")
+    cluster.run("volume", "fence", "--gateway", GATEWAY_NAME)
+    cluster.attach_volume("disk")
+    cluster.resume(*daemons)
+    time.sleep(2)  # Both requests would take milliseconds.
+    assert api.list_names() == [[volume["name"]]]
+    assert len(cluster.get_attachments("disk")) == 1
+
+
+def test_repeated_attach_at_a_stopped_gateway_is_not_reported_as_absent(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    api = Api(cluster)
+    body = {"volume_id": api.create_volume("disk")["id"], "gateway": GATEWAY_NAME}
+    api.call("PUT", "/volumes/disk/attachments/vm", body)
+    cluster.stop(GATEWAY_NAME)
+    for name in cluster.get_processes("controller"):
+        cluster.stop(name)
+        cluster.start(name)
+    response = api.send("PUT", "/volumes/disk/attachments/vm", body)
+    assert response.status == 503, response.body
+    body["gateway"] = "misspelled"
+    assert api.send("PUT", "/volumes/disk/attachments/other", body).status == 404
+
+
+def test_api_lists_a_volume_with_the_name_of_an_import(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    api = Api(cluster)
+    name = f"imported-{int(api.create_volume('disk')['id']) + 1}"
+    response = api.send("PUT", f"/volumes/{name}", {"size_bytes": MIB})
+    assert response.status in (201, 400), response.body
+    (names,) = api.list_names()
+    assert (name in names) == (response.status == 201)

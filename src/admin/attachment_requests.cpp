@@ -28,6 +28,24 @@ std::string format_uri(const std::string& address, const std::string& export_nam
               : fmt::format("nbd://{}/{}", address, export_name);
 }
 
+// Controllers that have restarted do not know a gateway that is down, but the volume may.
+Result<proto::ProcessStatus> find_gateway(AdminClient& client, const std::string& volume_name,
+                                          const proto::AttachmentChange::Attach& request) {
+  Result<proto::ProcessStatus> gateway = client.find_gateway(request.gateway());
+  if (gateway || gateway.error().code != ErrorCode::kNotFound) return gateway;
+  proto::AttachmentChange inspection;
+  inspection.mutable_inspect();
+  const auto state = client.change_attachments(volume_name, inspection);
+  RETURN_IF_ERROR(state);
+  const bool is_known = request.gateway().empty()
+                            ? find_by_name(state->table(), request.name()) != nullptr
+                            : names_gateway(state->table(), request.gateway());
+  if (!is_known) return gateway;
+  return make_error(ErrorCode::kUnavailable,
+                    "the address of the attachment's gateway is unknown until that starts: {}",
+                    gateway.error().message);
+}
+
 }  // namespace
 
 Result<AttachedExport> attach_volume(AdminClient& client, const std::string& volume_name,
@@ -35,7 +53,7 @@ Result<AttachedExport> attach_volume(AdminClient& client, const std::string& vol
   const Result<proto::VolumeDescription> volume = client.show_volume(volume_name);
   RETURN_IF_ERROR(volume);
   client.expect_volume(VolumeId{volume->id()});
-  const Result<proto::ProcessStatus> gateway = client.find_gateway(request.gateway());
+  const Result<proto::ProcessStatus> gateway = find_gateway(client, volume_name, request);
   RETURN_IF_ERROR(gateway);
   request.set_gateway(gateway->name());
   proto::AttachmentChange change;

@@ -1,5 +1,7 @@
 #include "api/https_server.h"
 
+#include <poll.h>
+
 #include <array>
 #include <list>
 #include <thread>
@@ -49,6 +51,12 @@ http::response<http::string_body> encode_response(HttpsResponse content, bool is
   response.body() = std::move(content.body);
   response.prepare_payload();
   return response;
+}
+
+// A caller that has timed out closes its connection, and may have sent later changes elsewhere.
+bool has_peer_closed(Tcp::socket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+  return poll(&descriptor, 1, /*timeout=*/0) > 0;
 }
 
 class BeastServer final : public HttpsServer {
@@ -150,6 +158,11 @@ class BeastServer final : public HttpsServer {
     if (refusal) {
       const char* code = refusal->status == 400 ? "invalid_argument" : "too_large";
       content = make_error_response(static_cast<int>(refusal->status), code, refusal->message);
+    } else if (message.method() != http::verb::get &&
+               has_peer_closed(get_lowest_layer(*stream).socket())) {
+      content = make_error_response(
+          {ErrorCode::kUnavailable,
+           "the request is not executed, because its sender has closed the connection"});
     } else {
       const HttpsRequest request{
           std::string(message.method_string()), std::string(message.target()),

@@ -105,7 +105,9 @@ Result<ApiReply> list_volumes(const ApiCall& call) {
                         page.unreported_count());
     }
     for (const Volume& volume : page.volumes()) {
-      if (volume.name() == make_import_name(VolumeId{volume.id()})) continue;
+      if (volume.name() == make_import_name(VolumeId{volume.id()}) &&
+          !volume.is_named_like_import())
+        continue;
       volumes.push_back(describe_volume(volume));
       query.set_limit(query.limit() - 1);
     }
