@@ -26,7 +26,7 @@ Result<proto::StopVerdict> wait_for_stop_verdict(
       if (elapsed >= timeout) return verdict;
       on_wait(result.error().message);
     } else if (from_seconds(verdict.control_state_age_seconds()) <= elapsed) {
-      // A control process that stopped just before this call is listed as up in earlier news.
+      // Earlier evidence misses a control process or a path that failed just before this call.
       return verdict;
     }
   }

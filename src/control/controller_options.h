@@ -44,6 +44,8 @@ struct ControllerOptions {
   // The leader writes a snapshot after this many records.
   uint64_t snapshot_interval_records = 5000;
   std::function<std::vector<LogMember>()> get_log_members = [] { return std::vector<LogMember>(); };
+  // The polls of the next seconds set LogMember::linked_members.
+  std::function<void()> request_log_member_links = [] {};
   // Receives the LogMember::incarnation whose disk an operator has vouched for.
   std::function<void(uint64_t)> vouch_for_log_member = [](uint64_t) {};
 };

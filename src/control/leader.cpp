@@ -40,8 +40,9 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       change_writer_(context_, mover_, registrar_, creator_, confirmer_, lineages_, cells_.get()),
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
-      query_sources_{context_,  registrar_, confirmer_, traffic_,      volume_statistics_,
-                     gateways_, planner_,   outliers_,  log_verifier_, cells_.get()},
+      query_sources_{context_,           registrar_,   confirmer_,    traffic_,
+                     volume_statistics_, gateways_,    planner_,      outliers_,
+                     log_verifier_,      cells_.get(), subscriptions, paths_},
       queries_(sources, &query_sources_),
       admin_(context_, change_writer_, creator_, lineages_, queries_, log_verifier_, survey_,
              imports_.get()),
@@ -81,6 +82,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   lineages_.handle_message(*sender, message);
   gateways_.add_reports(*sender, message);
   if (message.has_gateway_answer()) survey_.handle_answer(*sender, message.gateway_answer());
+  if (message.has_path_report()) paths_.handle_report(*sender, message.path_report());
   for (const uint64_t volume : message.contested_volumes())
     routes_.push_route(VolumeId{volume}, WorkClass::kRoutes);
   volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time());

@@ -66,6 +66,7 @@ class Leader {
   Reconfigurator reconfigurator_;
   VolumeGateways gateways_{context_.state};
   GatewaySurvey survey_{context_, sessions_, gateways_};
+  PathSurvey paths_{context_, sessions_};
   RouteService routes_;
   VolumeStatistics volume_statistics_{context_.state};
   CopyOperations copies_;

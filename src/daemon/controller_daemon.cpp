@@ -18,6 +18,7 @@ Result<> run_controller(const ControllerConfig& config) {
   RETURN_IF_ERROR(monitor);
   ControllerOptions options = config.options;
   options.get_log_members = [&] { return (*monitor)->get_members(); };
+  options.request_log_member_links = [&] { (*monitor)->request_links(); };
   options.are_processes_known = true;
   options.revocations_path = config.data_directory + "/revocations";
   options.vouch_for_log_member = std::bind_front(&EtcdMonitor::vouch_for_member, monitor->get());

@@ -1,1 +1,2 @@
-add_component(etcd buddy_control OpenSSL::SSL)
+find_package(absl REQUIRED)
+add_component(etcd buddy_control absl::strings OpenSSL::SSL)

@@ -296,6 +296,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   for (const auto& log : message.kept_logs()) repairer_.apply_kept_log(log);
   for (const auto& check : message.copy_checks()) copy_checker_.check_copy(check);
   for (const uint64_t id : message.copy_queries()) copy_reporter_.answer_query(VolumeId{id});
+  if (message.has_path_query()) path_prober_.start_probes(message.path_query());
   if (message.has_gateway_query()) gateway_reporter_.answer_query(message.gateway_query());
   for (const uint64_t id : message.gateway_report_queries())
     gateway_reporter_.send_report(VolumeId{id});

@@ -21,6 +21,7 @@
 #include "server/gateway_reporter.h"
 #include "server/import_pacer.h"
 #include "server/link_table.h"
+#include "server/path_prober.h"
 #include "server/performance_meter.h"
 #include "server/revocation_archive.h"
 #include "server/revocation_tracker.h"
@@ -145,6 +146,7 @@ class DiskService final : private ReplicaHost {
   CopyChecker copy_checker_{*this, options_.store_path};
   CopyReporter copy_reporter_;
   GatewayReporter gateway_reporter_{*this, replicas_};
+  PathProber path_prober_{*this, replicas_, links_};
   Acceptor acceptor_;
   Acceptor fill_acceptor_;
 };

@@ -12,6 +12,7 @@
 #include "control/membership/cluster_version.h"
 #include "control/outliers/outlier_service.h"
 #include "control/restore/restore_guards.h"
+#include "control/restore/substitute_names.h"
 #include "control/space/space_warnings.h"
 #include "rpc/validation.h"
 
@@ -186,12 +187,9 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
       return locate_volumes(request.locate_volumes(), *reply.mutable_referrals());
     case proto::AdminRequest::kCheckStop:
       if (leader_ == nullptr) break;
-      return check_stop(
-                 leader_->context, presence_, get_leaderless_status(),
-                 [this](const Volume& volume) { return get_health(volume); }, request.check_stop())
-          .map([&](proto::StopVerdict verdict) {
-            *reply.mutable_stop_verdict() = std::move(verdict);
-          });
+      return judge_stop(request.check_stop()).map([&](proto::StopVerdict verdict) {
+        *reply.mutable_stop_verdict() = std::move(verdict);
+      });
     case proto::AdminRequest::kGetBudget:
       *reply.mutable_budget() = describe_budget();
       return {};
@@ -247,6 +245,8 @@ proto::VolumeDescription QueryService::describe_volume(const Volume& volume,
   description.set_preferred_zone(volume.preferred_zone);
   description.mutable_labels()->Assign(volume.labels.begin(), volume.labels.end());
   description.set_source_snapshot_id(volume.source_snapshot_id);
+  description.set_is_named_like_import(volume.name.starts_with(kImportPrefix) &&
+                                       !volume.get_lineage().has_import());
   description.set_snapshot_reserved_bytes(volume.get_lineage().snapshot_bytes());
   description.set_snapshot_held_bytes(volume.get_lineage().held_bytes());
   if (leader_ != nullptr)
@@ -332,6 +332,18 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
     *page.add_volumes() = describe_volume(volume, health);
   }
   return {};
+}
+
+Result<proto::StopVerdict> QueryService::judge_stop(const proto::CheckStop& request) {
+  // A client need not reach this controller.
+  const auto is_in_use = [this](const Volume& volume) {
+    return !leader_->subscriptions.get_connections(volume.id).empty() ||
+           leader_->volumes.get_request_rate(volume.id, runtime_.get_time()) > 0;
+  };
+  return check_stop(
+      {leader_->context, presence_, processes_, leader_->paths, get_leaderless_status(),
+       std::bind_front(&QueryService::get_health, this), is_in_use},
+      request);
 }
 
 Result<> QueryService::locate_volumes(const proto::LocateVolumes& request,

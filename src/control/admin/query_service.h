@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "control/admin/path_survey.h"
 #include "control/admin/verdict.h"
 #include "control/admin/volume_health.h"
 #include "control/leader_context.h"
@@ -13,6 +14,7 @@
 #include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
 #include "control/restore/volume_confirmer.h"
+#include "control/routing/subscription_table.h"
 #include "rpc/cells.pb.h"
 
 namespace buddy {
@@ -40,6 +42,8 @@ class QueryService {
     const OutlierService& outliers;
     const LogVerifier& log_verifier;
     CellServices* cells;  // Null in a cluster of one cell.
+    const SubscriptionTable& subscriptions;
+    PathSurvey& paths;
   };
 
   struct Sources {
@@ -82,6 +86,7 @@ class QueryService {
   Result<> list_volumes(const proto::ListVolumes& request, proto::VolumePage& page) const;
   Result<> list_servers(const proto::ListServers& request, proto::ServerList& list) const;
   Result<> locate_volumes(const proto::LocateVolumes& request, proto::NameReferrals& list) const;
+  Result<proto::StopVerdict> judge_stop(const proto::CheckStop& request);
   void count_volumes();
   proto::GroupSummary describe_fleet() const;
   proto::BudgetStatus describe_budget();

@@ -10,6 +10,15 @@ namespace {
 
 using NameSet = std::set<std::string>;
 
+// The age of a probe that has not been answered.
+constexpr double kUnknownAgeSeconds = 1e9;
+// Of the candidates to which a member connects if it has a link to none.
+constexpr size_t kProbedCandidateCount = 16;
+
+void record_evidence_age(double age_seconds, proto::StopVerdict& verdict) {
+  verdict.set_control_state_age_seconds(std::max(verdict.control_state_age_seconds(), age_seconds));
+}
+
 bool is_control_process(const proto::ProcessStatus& process) {
   return process.role() == "controller" || process.role() == "etcd";
 }
@@ -83,14 +92,56 @@ void check_control_role(const proto::ClusterStatus& status, const NameSet& names
       continue;
     }
     ++remaining_count;
-    verdict.set_control_state_age_seconds(
-        std::max(verdict.control_state_age_seconds(), process.state_age_seconds()));
+    record_evidence_age(process.state_age_seconds(), verdict);
   }
   const uint32_t needed_count = role == "etcd" ? member_count / 2 + 1 : 1;
   if (remaining_count >= needed_count) return;
   verdict.add_obstacles()->set_reason(
       fmt::format("{} of {} {} processes would stay up, but failovers need {}", remaining_count,
                   member_count, role, needed_count));
+}
+
+// Two members may be linked only through one that stops, and so may a controller and etcd.
+void check_control_links(const StopEvidence& evidence, const NameSet& names,
+                         proto::StopVerdict& verdict) {
+  const auto& processes = evidence.status.processes();
+  if (std::ranges::none_of(processes, [&](const proto::ProcessStatus& process) {
+        return is_control_process(process) && names.contains(process.name());
+      })) {
+    return;
+  }
+  const ControllerOptions& options = evidence.context.log.get_options();
+  options.request_log_member_links();
+  std::vector<LogMember> members = options.get_log_members();
+  if (members.empty()) return;
+  const auto needed_count = std::ssize(members) / 2 + 1;
+  std::erase_if(members, [&](const LogMember& member) {
+    return names.contains(member.name) || !member.error.empty();
+  });
+  if (std::ranges::any_of(members, [](const LogMember& member) { return !member.linked_members; }))
+    return record_evidence_age(kUnknownAgeSeconds, verdict);
+
+  // A late failure of an old request can leave one end's report wrong.
+  const auto can_lead = [&](const LogMember& leader) {
+    return std::ranges::count_if(members, [&](const LogMember& other) {
+             return &other == &leader || leader.linked_members->contains(other.identifier) ||
+                    other.linked_members->contains(leader.identifier);
+           }) >= needed_count;
+  };
+  const auto can_use_log = [&](const proto::ProcessStatus& process) {
+    return process.role() == "controller" && process.state() == "up" &&
+           !names.contains(process.name()) &&
+           std::ranges::count_if(members, [&](const LogMember& member) {
+             return !evidence.processes.misses_log_member(process.address(), member.address);
+           }) >= needed_count;
+  };
+  if (std::ranges::none_of(members, can_lead)) {
+    verdict.add_obstacles()->set_reason(
+        fmt::format("no {} of the remaining etcd members reach each other", needed_count));
+  } else if (std::ranges::none_of(processes, can_use_log)) {
+    verdict.add_obstacles()->set_reason(fmt::format(
+        "no remaining controller reaches {} of the remaining etcd members", needed_count));
+  }
 }
 
 // Commands and opens by name wait while the log is unverified. See LogVerifier.
@@ -120,10 +171,10 @@ void check_log_verification(const LeaderContext& context, const proto::ClusterSt
 
 class VolumeStopCheck {
  public:
-  VolumeStopCheck(const LeaderContext& context, const DiskPresence& presence, const NameSet& names)
-      : context_(context), presence_(presence) {
-    for (const Disk* disk : context.state.disks_by_index) {
-      const DiskStatus& status = context.monitor.get_status(*disk);
+  VolumeStopCheck(const StopEvidence& evidence, const NameSet& names)
+      : evidence_(evidence), context_(evidence.context) {
+    for (const Disk* disk : context_.state.disks_by_index) {
+      const DiskStatus& status = context_.monitor.get_status(*disk);
       if (names.contains(disk->server->name)) {
         stopping_disks_.insert(disk->id);
       } else if (is_healthy(*disk) && !status.lacks_spare_space) {
@@ -142,11 +193,13 @@ class VolumeStopCheck {
   }
 
   // Returns why `volume` would not serve, or "".
-  std::string_view find_obstacle(const Volume& volume, const VolumeHealth& health) const {
+  std::string_view find_obstacle(const Volume& volume) const {
+    const VolumeHealth health = evidence_.get_health(volume);
     if (health.state == proto::VOLUME_UNKNOWN) return health.reason;
     if (health.state == proto::VOLUME_UNAVAILABLE) {
       const bool stops_running_copy = std::ranges::any_of(volume.copies, [&](const Copy& copy) {
-        return is_stopping(copy.disk) && presence_.is_running(context_.get_disk(copy.disk));
+        return is_stopping(copy.disk) &&
+               evidence_.presence.is_running(context_.get_disk(copy.disk));
       });
       return stops_running_copy ? "it is unavailable, and may need a copy that would stop" : "";
     }
@@ -161,15 +214,93 @@ class VolumeStopCheck {
       return "its other member has damaged blocks that await a repair";
     if (context_.state.settings.recovery_policy() == proto::POLICY_WAIT_FOR_BUDDY)
       return "the recovery_policy wait_for_buddy replaces no member";
-    const auto can_join = [&](const Disk* disk) {
-      return are_independent(*disk, survivor) && !disk->is_unverified(volume);
-    };
-    if (std::ranges::none_of(candidates_, can_join))
+    if (std::ranges::none_of(candidates_,
+                             [&](const Disk* disk) { return can_join(*disk, survivor, volume); }))
       return "no healthy server with spare space would stay on another host than its other member";
     return "";
   }
 
+  // The same, by the members' reports on their paths. Requires that find_obstacle returns "".
+  std::string_view find_cut_path(const Volume& volume, proto::StopVerdict& verdict) {
+    if (is_stopping(volume.primary) == is_stopping(volume.buddy) ||
+        evidence_.get_health(volume).state == proto::VOLUME_UNAVAILABLE) {
+      return "";
+    }
+    const Disk& stopping =
+        context_.get_disk(is_stopping(volume.primary) ? volume.primary : volume.buddy);
+    const Disk& survivor = context_.get_disk(volume.get_other_member(stopping.id));
+    if (!PathSurvey::can_report(survivor)) return "";
+    const bool has_clients = PathSurvey::can_report(stopping) &&
+                             context_.monitor.get_status(stopping).is_reachable &&
+                             evidence_.is_in_use(volume);
+    const PathSurvey::Report* report = use_report(survivor, verdict);
+    const PathSurvey::Report* other_report = has_clients ? use_report(stopping, verdict) : report;
+    if (report == nullptr || other_report == nullptr) {
+      return evidence_.paths.is_silent(report == nullptr ? survivor : stopping)
+                 ? "a member does not report whom it reaches"
+                 : "";
+    }
+    // A client that reaches neither member has ended, or waits already.
+    if (!std::ranges::includes(list_unreached_clients(*other_report, volume),
+                               list_unreached_clients(*report, volume))) {
+      return "the client of an attachment does not reach its other member";
+    }
+    const bool reaches_candidate = std::ranges::any_of(report->reached_peers, [&](DiskId id) {
+      const Disk* peer = context_.state.disks.find(id);
+      return peer != nullptr && is_candidate(*peer) && can_join(*peer, survivor, volume);
+    });
+    if (reaches_candidate) return "";
+    select_further_peers(survivor, volume);
+    if (report->has_further_peers)
+      return "its other member reaches no server that would stay and could become its buddy";
+    record_evidence_age(kUnknownAgeSeconds, verdict);
+    return "";
+  }
+
+  // Renews the reports that find_cut_path has needed.
+  void request_reports() const {
+    for (const auto& [disk, further_peers] : surveyed_disks_)
+      evidence_.paths.request_report(context_.get_disk(disk), further_peers);
+  }
+
  private:
+  static bool can_join(const Disk& candidate, const Disk& survivor, const Volume& volume) {
+    return are_independent(candidate, survivor) && !candidate.is_unverified(volume);
+  }
+
+  static std::set<ClientId> list_unreached_clients(const PathSurvey::Report& report,
+                                                   const Volume& volume) {
+    const auto entry = report.unreached_clients.find(volume.id);
+    return entry == report.unreached_clients.end() ? std::set<ClientId>() : entry->second;
+  }
+
+  const PathSurvey::Report* use_report(const Disk& disk, proto::StopVerdict& verdict) {
+    surveyed_disks_[disk.id];
+    const PathSurvey::Report* report = evidence_.paths.find_report(disk);
+    record_evidence_age(report == nullptr
+                            ? kUnknownAgeSeconds
+                            : to_seconds(context_.runtime.get_time() - report->query_time),
+                        verdict);
+    return report;
+  }
+
+  // The sample is spread over the candidates, and differs between members.
+  void select_further_peers(const Disk& survivor, const Volume& volume) {
+    std::vector<DiskId>& peers = surveyed_disks_[survivor.id];
+    if (!peers.empty()) return;
+    std::vector<DiskId> all;
+    for (const Disk* disk : candidates_) {
+      if (can_join(*disk, survivor, volume)) all.push_back(disk->id);
+    }
+    const size_t count = std::min(all.size(), kProbedCandidateCount);
+    for (size_t index = 0; index < count; ++index)
+      peers.push_back(all[(survivor.index + index * all.size() / count) % all.size()]);
+  }
+
+  bool is_candidate(const Disk& disk) const {
+    return std::ranges::binary_search(candidates_, disk.index, {}, &Disk::index);
+  }
+
   bool is_stopping(DiskId disk) const { return stopping_disks_.contains(disk); }
 
   bool is_healthy(const Disk& disk) const {
@@ -178,31 +309,21 @@ class VolumeStopCheck {
            !context_.has_pending_change(disk);
   }
 
+  const StopEvidence& evidence_;
   const LeaderContext& context_;
-  const DiskPresence& presence_;
   std::set<DiskId> stopping_disks_;
-  std::vector<const Disk*> candidates_;
+  std::vector<const Disk*> candidates_;                   // By ascending index.
+  std::map<DiskId, std::vector<DiskId>> surveyed_disks_;  // With their further peers.
 };
 
-}  // namespace
-
-Result<proto::StopVerdict> check_stop(const LeaderContext& context, const DiskPresence& presence,
-                                      const proto::ClusterStatus& status,
-                                      const std::function<VolumeHealth(const Volume&)>& get_health,
-                                      const proto::CheckStop& request) {
-  proto::StopVerdict verdict;
-  const Result<NameSet> names = select_processes(context.state, status, request, verdict);
-  RETURN_IF_ERROR(names);
-  verdict.mutable_names()->Add(names->begin(), names->end());
-  check_control_role(status, *names, "etcd", verdict);
-  check_control_role(status, *names, "controller", verdict);
-  check_log_verification(context, status, *names, verdict);
-
-  const VolumeStopCheck check(context, presence, *names);
+// Adds one obstacle for each reason.
+void add_volume_obstacles(const ClusterState& state, const std::set<VolumeId>& volumes,
+                          const std::function<std::string_view(const Volume&)>& find_reason,
+                          proto::StopVerdict& verdict) {
   std::map<std::string_view, proto::StopObstacle> obstacles;
-  for (const VolumeId id : check.list_affected_volumes()) {
-    const Volume& volume = *context.state.volumes.find(id);
-    const std::string_view reason = check.find_obstacle(volume, get_health(volume));
+  for (const VolumeId id : volumes) {
+    const Volume& volume = *state.volumes.find(id);
+    const std::string_view reason = find_reason(volume);
     if (reason.empty()) continue;
     proto::StopObstacle& obstacle = obstacles[reason];
     obstacle.set_volume_count(obstacle.volume_count() + 1);
@@ -211,6 +332,34 @@ Result<proto::StopVerdict> check_stop(const LeaderContext& context, const DiskPr
     obstacle.set_example_volume(volume.name);
   }
   for (auto& [reason, obstacle] : obstacles) *verdict.add_obstacles() = std::move(obstacle);
+}
+
+}  // namespace
+
+Result<proto::StopVerdict> check_stop(const StopEvidence& evidence,
+                                      const proto::CheckStop& request) {
+  const LeaderContext& context = evidence.context;
+  const proto::ClusterStatus& status = evidence.status;
+  proto::StopVerdict verdict;
+  const Result<NameSet> names = select_processes(context.state, status, request, verdict);
+  RETURN_IF_ERROR(names);
+  verdict.mutable_names()->Add(names->begin(), names->end());
+  check_control_role(status, *names, "etcd", verdict);
+  check_control_role(status, *names, "controller", verdict);
+  if (verdict.obstacles().empty()) check_control_links(evidence, *names, verdict);
+  check_log_verification(context, status, *names, verdict);
+
+  VolumeStopCheck check(evidence, *names);
+  const std::set<VolumeId> volumes = check.list_affected_volumes();
+  add_volume_obstacles(
+      context.state, volumes, [&](const Volume& volume) { return check.find_obstacle(volume); },
+      verdict);
+  if (verdict.obstacles().empty()) {
+    add_volume_obstacles(
+        context.state, volumes,
+        [&](const Volume& volume) { return check.find_cut_path(volume, verdict); }, verdict);
+    check.request_reports();
+  }
   verdict.set_is_ok(verdict.obstacles().empty());
   return verdict;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 
 #include "common/units.h"
@@ -21,6 +23,9 @@ struct LogMember {
   // Identifies one start of a waiting member whose disk may be old. Otherwise 0.
   uint64_t incarnation = 0;
   MonotonicTime poll_start_time{};
+  uint64_t identifier = 0;  // The last known one.
+  // The identifiers of the members to which it has a link. It is polled only on request.
+  std::optional<std::set<uint64_t>> linked_members;
 };
 
 }  // namespace buddy

@@ -76,6 +76,10 @@ void ProcessRegistry::send_report() {
   self.set_reachable_gateway_count(static_cast<uint32_t>(std::ranges::count_if(
       gateways_, [this](const auto& entry) { return is_connected(entry.second); })));
   *own_report_.mutable_seen_position() = log_.get_seen_position();
+  own_report_.clear_missed_log_members();
+  for (const LogMember& member : options_.get_log_members()) {
+    if (!member.is_reachable) own_report_.add_missed_log_members(member.address);
+  }
   send_to_peers(FrameType::kProcessReport, own_report_);
   track_missing_peers();
 
@@ -102,7 +106,8 @@ void ProcessRegistry::handle_report(ConnectionId connection, const Principal& pe
   if (process.role() == "controller" && has_right(peer, Right::kActAsController)) {
     const auto entry = controllers_.find(process.address());
     if (entry == controllers_.end()) return;
-    entry->second = {std::move(process), connection, now, report.seen_position()};
+    entry->second = {std::move(process), connection, now, report.seen_position(),
+                     report.missed_log_members()};
     const proto::RootVerdict* known = find_root_verdict();
     if (report.root_verdict().cluster_id() == log_.get_state().cluster_id &&
         report.root_verdict().epoch() > (known != nullptr ? known->epoch() : 0)) {
@@ -253,6 +258,14 @@ const proto::RootVerdict* ProcessRegistry::find_root_verdict() const {
   const proto::RootVerdict& verdict = own_report_.root_verdict();
   const bool is_valid = verdict.epoch() != 0 && verdict.cluster_id() == log_.get_state().cluster_id;
   return is_valid ? &verdict : nullptr;
+}
+
+bool ProcessRegistry::misses_log_member(const std::string& controller_address,
+                                        const std::string& member_address) const {
+  const auto peer = controllers_.find(controller_address);
+  return std::ranges::count(peer != controllers_.end() ? peer->second.missed_log_members
+                                                       : own_report_.missed_log_members(),
+                            member_address) > 0;
 }
 
 bool ProcessRegistry::has_library_client() const {

@@ -41,6 +41,9 @@ class ProcessRegistry {
   bool is_gateway(ConnectionId connection) const { return gateway_names_.contains(connection); }
   bool are_processes_known() const { return options_.are_processes_known; }
   bool has_library_client() const;
+  // Whether the controller has reported that it does not reach the etcd member.
+  bool misses_log_member(const std::string& controller_address,
+                         const std::string& member_address) const;
   // Whether each other controller is connected, and has reported a position that this log has.
   bool have_all_controllers_verified() const;
   // The controllers of a cell pass it on to each other, and lose it only if all of them stop. Null
@@ -55,7 +58,9 @@ class ProcessRegistry {
     proto::ProcessStatus process;
     ConnectionId connection{};  // 0 once it has closed.
     MonotonicTime report_time;
-    proto::LogPosition seen_position;  // Of a controller.
+    // These two are of a controller.
+    proto::LogPosition seen_position;
+    google::protobuf::RepeatedPtrField<std::string> missed_log_members;
   };
 
   bool is_connected(const Entry& entry) const;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <google/protobuf/unknown_field_set.h>
 #include <openssl/evp.h>
 
@@ -178,6 +181,22 @@ Result<std::string> download_database(HttpsClient& client, Duration timeout) {
     database += *part;
   }
   return database;
+}
+
+Result<std::set<uint64_t>> fetch_linked_members(HttpsClient& client, CallTiming timing) {
+  const auto response = client.send_request(
+      {.target = "/metrics", .timeout = timing.timeout, .hedge_interval = timing.hedge_interval});
+  RETURN_IF_ERROR(response);
+  std::set<uint64_t> members;
+  // Such as: etcd_network_active_peers{Local="7339c4e5e833c029",Remote="729934363faa4a24"} 1
+  for (const absl::string_view line : absl::StrSplit(response->body, '\n')) {
+    if (!absl::StartsWith(line, "etcd_network_active_peers{")) continue;
+    const std::vector<absl::string_view> parts = absl::StrSplit(line, '"');
+    uint64_t member = 0;
+    if (parts.size() == 5 && parts[4] == "} 1" && absl::SimpleHexAtoi(parts[3], &member))
+      members.insert(member);
+  }
+  return members;
 }
 
 Result<> transfer_leadership(HttpsClient& leader_client, uint64_t successor, CallTiming timing) {

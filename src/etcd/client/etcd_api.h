@@ -73,6 +73,9 @@ struct MemberStatus {
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing);
 
+// The identifiers of the members to which this one has a link. It notices a cut within 5 s.
+Result<std::set<uint64_t>> fetch_linked_members(HttpsClient& client, CallTiming timing);
+
 // `leader_client` connects to the current leader.
 Result<> transfer_leadership(HttpsClient& leader_client, uint64_t successor, CallTiming timing);
 

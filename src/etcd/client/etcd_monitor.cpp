@@ -1,6 +1,7 @@
 #include "etcd/client/etcd_monitor.h"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -20,6 +21,8 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRetryInterval = 200ms;
+// etcd has the links only among its metrics, which are too long for each poll.
+constexpr Duration kLinkRequestLifetime = 5s;
 constexpr CallTiming kPollTiming{.timeout = 1s, .hedge_interval = 1s};
 constexpr const char* kDamageMessage = "its database is damaged: restart it";
 constexpr const char* kLagMessage = "it has not applied the committed entries; see its log";
@@ -45,7 +48,6 @@ class PollingMonitor final : public EtcdMonitor {
   struct Endpoint {
     LogMember member;
     std::unique_ptr<HttpsClient> client;
-    uint64_t identifier = 0;  // The last known one.
     Progress progress;
   };
 
@@ -62,6 +64,8 @@ class PollingMonitor final : public EtcdMonitor {
     const std::lock_guard lock(mutex_);
     return members_;
   }
+
+  void request_links() override { link_request_end_time_ = read_clock() + kLinkRequestLifetime; }
 
   void vouch_for_member(uint64_t incarnation) override {
     const std::lock_guard lock(mutex_);
@@ -104,13 +108,18 @@ class PollingMonitor final : public EtcdMonitor {
         status ? fmt::to_string(fmt::join(status->errors, "; ")) : status.error().message;
     if (status) {
       member.version = status->version;
-      endpoint.identifier = status->identifier;
+      member.identifier = status->identifier;
       if (member.error.empty()) member.error = find_damage(endpoint, *status);
     } else {
       endpoint.progress = {};
     }
     member.is_lagging = member.error.empty() && !has_applied_committed_entries(*endpoint.client);
     if (member.is_lagging) member.error = kLagMessage;
+    member.linked_members.reset();
+    if (member.error.empty() && read_clock() < link_request_end_time_.load()) {
+      member.linked_members =
+          fetch_linked_members(*endpoint.client, kPollTiming).value_or(std::set<uint64_t>());
+    }
 
     std::optional<LauncherStatus> launcher;
     if (!status && status.error().code != ErrorCode::kTimeout) {
@@ -151,7 +160,7 @@ class PollingMonitor final : public EtcdMonitor {
     if (listed.size() <= endpoints_.size()) return;
     for (const ListedMember& member : listed) {
       if (std::ranges::any_of(endpoints_, [&](const Endpoint& endpoint) {
-            return endpoint.identifier == member.identifier ||
+            return endpoint.member.identifier == member.identifier ||
                    endpoint.member.address == member.client_address;
           })) {
         continue;
@@ -208,6 +217,7 @@ class PollingMonitor final : public EtcdMonitor {
   std::vector<Endpoint> endpoints_;
   std::vector<LogMember> unconfigured_members_;
   std::map<uint64_t, std::string> published_addresses_;
+  std::atomic<MonotonicTime> link_request_end_time_ = MonotonicTime::min();
   mutable std::mutex mutex_;
   std::vector<LogMember> members_;           // Guarded by mutex_.
   std::set<uint64_t> vouched_incarnations_;  // Guarded by mutex_.

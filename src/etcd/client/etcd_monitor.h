@@ -18,6 +18,8 @@ class EtcdMonitor {
   // Thread-safe. In the order of the endpoints, followed by etcd's members that are not among them.
   // Empty until each endpoint has been polled.
   virtual std::vector<LogMember> get_members() const = 0;
+  // Thread-safe. The polls of the next seconds set LogMember::linked_members.
+  virtual void request_links() = 0;
   // Thread-safe. Tells the member that waits with `incarnation` that its disk is not an old copy.
   virtual void vouch_for_member(uint64_t incarnation) = 0;
 };

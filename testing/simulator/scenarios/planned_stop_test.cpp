@@ -26,6 +26,20 @@ class PlannedStopTest : public ScenarioTest {
     return verdict.is_ok() ? "" : verdict.obstacles(0).reason();
   }
 
+  // The same, but it awaits the probes of the paths, as the command does.
+  std::string find_probed_obstacle(const SimulatedProcess& process) {
+    proto::CheckStop selection;
+    selection.add_names(process.get_name());
+    const Duration start_time = cluster->get_world().get_time();
+    for (;; cluster->run_for(250ms)) {
+      const double elapsed_seconds = to_seconds(cluster->get_world().get_time() - start_time);
+      const proto::StopVerdict verdict = check_stop(selection).value().stop_verdict();
+      if (!verdict.is_ok()) return verdict.obstacles(0).reason();
+      if (verdict.control_state_age_seconds() <= elapsed_seconds) return "";
+      if (elapsed_seconds > 20) return "the probes have not ended";
+    }
+  }
+
   std::vector<SimulatedProcess*> list_servers_except(const SimulatedServer& exception) {
     std::vector<SimulatedProcess*> servers;
     for (SimulatedServer& server : cluster->get_servers()) {
@@ -46,6 +60,25 @@ TEST_F(PlannedStopTest, NeedsACompleteMemberAndAnotherHost) {
   cluster->run_for(3s);
   EXPECT_EQ(find_obstacle({old_primary}), "its only complete member would stop");
   EXPECT_EQ(find_obstacle({&temporary_buddy, old_buddy}), "");
+}
+
+TEST_F(PlannedStopTest, RemainingMemberMustReachACandidate) {
+  start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/6));
+  cluster->run_for(5s);
+  std::vector<SimulatedProcess*> candidates = list_servers_except(*old_buddy);
+  std::erase(candidates, old_primary);
+  // The server in the buddy's own zone is no partner, so only a further probe finds it.
+  for (const SimulatedProcess* candidate : candidates) {
+    for (const SimulatedProcess* other : candidates) {
+      if (other != candidate) partition_processes(*old_buddy, *other);
+    }
+    EXPECT_EQ(find_probed_obstacle(*old_primary), "") << candidate->get_name();
+    get_network().heal_partitions();
+    cluster->run_for(30s);
+  }
+  for (const SimulatedProcess* candidate : candidates) partition_processes(*old_buddy, *candidate);
+  EXPECT_THAT(find_probed_obstacle(*old_primary), HasSubstr("reaches no server"));
+  EXPECT_EQ(find_probed_obstacle(*old_buddy), "");
 }
 
 TEST_F(PlannedStopTest, SelectsRacksAndZonesAndRejectsUnknownNames) {

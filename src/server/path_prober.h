@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "replication/replica_table.h"
+#include "server/link_table.h"
+
+namespace buddy {
+
+// Answers a PathQuery, once each path has carried a frame since its arrival, or after a timeout.
+class PathProber {
+ public:
+  PathProber(ReplicaHost& host, const ReplicaTable& replicas, LinkTable& links);
+
+  // Replaces an unanswered query.
+  void start_probes(const proto::PathQuery& query);
+
+ private:
+  void check_probes();
+
+  ReplicaHost& host_;
+  const ReplicaTable& replicas_;
+  LinkTable& links_;
+  MonotonicTime start_time_{};
+  proto::PathReport report_;
+  std::vector<std::shared_ptr<PeerLink>> unconfirmed_links_;
+  std::vector<std::pair<VolumeId, ClientId>> unconfirmed_clients_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace buddy
