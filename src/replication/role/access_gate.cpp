@@ -149,6 +149,12 @@ Answer AccessGate::change_attachments(const PendingRequest& request, uint64_t vo
   decision.result.set_size_bytes(volume_size_bytes);
   decision.result.set_is_provisional(is_provisional);
   mask_foreign_clients(*request.peer, decision.result);
+  // Its sender may have lost the right to inspect the table.
+  if (change.release().has_removed_reader()) {
+    const uint64_t version = decision.result.table().version();
+    decision.result.clear_table();
+    decision.result.mutable_table()->set_version(version);
+  }
   Buffer payload = encode_text(decision.result.SerializeAsString());
   switch (decision.action) {
     case ChangeDecision::Action::kWaitForLiveness:

@@ -90,11 +90,6 @@ void mask_foreign_clients(const Principal& peer, proto::AttachmentResult& result
   };
   if (result.has_attachment()) mask_client(*result.mutable_attachment());
   if (!result.has_table()) return;
-  if (peer.role == KeyRole::kGateway && !has_own_attachment(peer, result.table())) {
-    const uint64_t version = result.table().version();
-    result.clear_table();
-    return result.mutable_table()->set_version(version);
-  }
   for (proto::Attachment& attachment : *result.mutable_table()->mutable_attachments())
     mask_client(attachment);
 }
