@@ -72,3 +72,15 @@ def test_vouch_does_not_replace_a_disconnected_partner_with_a_longer_log(create_
         cluster.run("vouch")
         data = export.read_data(0, len(NEW_BLOCK))
     assert data in (NEW_BLOCK, "timeout")
+
+
+@in_private_namespaces
+def test_refused_deletion_does_not_stall_a_disconnected_primary(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, _ = create_open_volume(cluster)
+    cluster.run("snapshot", "create", "disk@monday")
+    with cut_from_controllers(cluster, network, primary):
+        wait_for_server_state(cluster, primary, "disconnected")
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        assert "has snapshots" in cluster.run_failing("volume", "delete", "disk", "--force")
+        assert export.write_data(0, NEW_BLOCK) == "ok"
