@@ -14,6 +14,9 @@
  * RESTART_PROOF adds the rejected design of journal/decisions/restart-proofs.md, and each PROOF_
  * option one of the repairs that it would need. With all of them, it stands for a false vouch that
  * loses a committed write, but no acknowledged one.
+ *
+ * RESUME_SWAP and RESUME_MOVE add the rejected designs in which a healthy pair serves while its
+ * commit is uncertain: with the same members, or with a new one.
  */
 
 #ifndef FAULTY_DISK
@@ -34,6 +37,12 @@
 /* In addition to the start of the image. */
 #ifndef RESTART_COUNT
 #define RESTART_COUNT 0
+#endif
+
+#ifdef RESUME_SWAP
+#define RESUMES_WITH_MEMBER true
+#else
+#define RESUMES_WITH_MEMBER false
 #endif
 
 #define DISK_COUNT 3
@@ -589,8 +598,18 @@ end:
        STORE.tail_value = written_value;
        write_epoch = STORE.promise;
        reply_sequence = 0;
-       is_write_deposed = write_epoch != epoch
+       is_write_deposed = write_epoch < epoch
      }
+#if defined(RESUME_SWAP) || defined(RESUME_MOVE)
+  :: d_step {
+       SELF.role == PROPOSER && grant.is_accepted && grant.epoch == STORE.promise &&
+       !SELF.is_restarted && !processes[records[grant.candidate].process].is_restarted &&
+       records[primary].coverage == ALL_SEQUENCES && records[buddy].coverage == ALL_SEQUENCES &&
+       IS_MEMBER(grant.candidate) == RESUMES_WITH_MEMBER ->
+       SELF.role = PRIMARY;
+       SELF.can_serve = true
+     }
+#endif
   :: run_pair((self + 1) % PROCESS_COUNT)
   :: run_pair((self + 2) % PROCESS_COUNT)
   :: run_pair((self + 3) % PROCESS_COUNT)
