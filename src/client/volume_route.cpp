@@ -14,6 +14,8 @@ constexpr Duration kStallReportInterval = 1s;
 // Each is drawn from its upper half. The rest of kClientPresenceTimeout is for a reconnect.
 constexpr Duration kMaxProbeDelay = kClientPresenceTimeout / 2;
 constexpr Duration kMaxBuddyLinkDelay = 4s;
+// After a swap of the roles, a route arrives or the buddy answers as the primary within this time.
+constexpr Duration kSuccessorTimeout = 1s;
 
 bool is_usable(const ServerLink* link) {
   return link != nullptr && link->is_ready() && !link->is_unreachable();
@@ -132,6 +134,20 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age, bool 
   request.length_bytes = is_complaint ? static_cast<uint64_t>(age / 1ms) : 0;
   request.flags = encode_health(is_complaint ? health : Health::kHealthy);
   buddy_->send_request(request, {}, user_);
+}
+
+void VolumeRoute::handle_lost_role(Epoch epoch) {
+  if (epoch <= epoch_ || !is_usable(primary_)) return;
+  const MonotonicTime now = context_.runtime.get_time();
+  if (std::exchange(lost_role_epoch_, epoch) != epoch) lost_role_time_ = now;
+  if (now < lost_role_time_ + kSuccessorTimeout) return;
+  ++context_.counters.handover_request_count;
+  ClientRequest request{.volume = volume_, .epoch = epoch, .operation = Operation::kHandover};
+  request.request_id = context_.allocate_number();
+  request.length_bytes = static_cast<uint64_t>((now - lost_role_time_) / 1ms);
+  request.flags = encode_health(Health::kBlocked);
+  primary_->send_request(request, {}, user_);
+  primary_->cancel_request(request.request_id);
 }
 
 // A delay of this client that begins suddenly is measured only after its links have timed out. They

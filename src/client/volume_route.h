@@ -35,6 +35,10 @@ class VolumeRoute {
   // primary that `is_refusing` counts as blocked. A `request_age` of kMaxDetectionTime is reported
   // even without a better link.
   void request_handover(bool is_refusing, Duration request_age, bool has_views);
+  // The primary has refused a request with kNotPrimary in `epoch`. Without that epoch's route, this
+  // client may not know the successor. It then complains to that server, which takes its role back
+  // if it is now the buddy.
+  void handle_lost_role(Epoch epoch);
   // For a waiting request. The buddy's idle path may be faster than all busy ones.
   void measure_shared_delay() {
     if (buddy_ != nullptr) buddy_->measure_shared_delay();
@@ -64,6 +68,9 @@ class VolumeRoute {
   bool is_cut_reported_ = false;
   MonotonicTime next_handover_time_{};
   MonotonicTime next_backlog_report_time_{};
+  // The latest epoch of handle_lost_role, and its first call.
+  Epoch lost_role_epoch_{};
+  MonotonicTime lost_role_time_{};
   MonotonicTime next_stall_report_time_{};
   MonotonicTime next_refresh_time_{};
 };

@@ -602,6 +602,7 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply,
   ++context_.counters.refusal_count;
   ++part.refusal_count;
   last_refusal_ = reply.status;
+  if (reply.status == ReplyStatus::kNotPrimary) route_->handle_lost_role(reply.epoch);
   if (part.is_probe && reply.status == ReplyStatus::kWrongEpoch) return send_part(part);
   const MonotonicTime now = context_.runtime.get_time();
   if (reply.status == ReplyStatus::kWaitingForClient) client_wait_.record_refusal(now);

@@ -85,7 +85,9 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   if (message.has_path_report()) paths_.handle_report(*sender, message.path_report());
   for (const uint64_t volume : message.contested_volumes())
     routes_.push_route(VolumeId{volume}, WorkClass::kRoutes);
-  volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time());
+  for (const VolumeId volume :
+       volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time()))
+    planner_.on_volume_changed(volume);
   if (message.has_statistics()) {
     volume_statistics_.add_reports(*sender, message, context_.runtime.get_time());
     outliers_.add_report(*sender, message.statistics());

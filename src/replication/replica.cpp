@@ -186,9 +186,11 @@ void Replica::poll() {
   const Demand demand = !is_primary()                          ? Demand::kUnknown
                         : find_role<Primary>()->has_requests() ? Demand::kWaiting
                                                                : Demand::kNone;
-  const PairReport report = make_report();
-  if (const auto retry_time = requester_.send_request_if_due(report, view_.epoch, demand,
-                                                             delay_report(report, demand))) {
+  PairReport report = make_report();
+  const MonotonicTime min_send_time = delay_report(report, demand);
+  report.writer_path = holder_priority_.probe_writer_path(report.is_directed);
+  if (const auto retry_time =
+          requester_.send_request_if_due(report, view_.epoch, demand, min_send_time)) {
     schedule_poll(*retry_time);
   }
   if (!requester_.is_report_needed()) schedule_.cancel_admission();
@@ -271,6 +273,7 @@ void Replica::handle_view(const proto::VolumeView& message) {
   if (is_new_epoch) {
     requester_.reset();
     directive_expiry_ = planned_leave_expiry_ = {};
+    holder_priority_.end_directed_probe();
     handover_ = {};
     is_log_refused_ = false;
   }
@@ -354,6 +357,11 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
 void Replica::handle_directive(const proto::Directive& directive) {
   if (Epoch{directive.epoch()} != view_.epoch) return;
   directive_expiry_ = host_.get_runtime().get_time() + kReportRepeatInterval;
+  if (directive.should_probe_writers()) {
+    holder_priority_.start_directed_probe();
+  } else {
+    holder_priority_.end_directed_probe();
+  }
   poll();
 }
 

@@ -6,6 +6,10 @@
 
 namespace buddy {
 
+// Whether a connected writer of the volume reaches a member. kUnknown if there is no such writer,
+// or the member has had no reason for a probe.
+enum class WriterPath : uint8_t { kUnknown, kProbing, kMissed, kReached };
+
 // What a member knows about its pair. proto::PartnerRequest describes the fields.
 struct PairReport {
   bool has_epoch_ended = false;
@@ -20,6 +24,7 @@ struct PairReport {
   bool has_client_backlog = false;
   Duration age{};
   Duration detection_time{};
+  WriterPath writer_path = WriterPath::kUnknown;
 
   bool operator==(const PairReport&) const = default;
 
@@ -47,6 +52,7 @@ inline void encode_report(const PairReport& report, proto::PartnerRequest& reque
   request.set_has_client_backlog(report.has_client_backlog);
   request.set_age_milliseconds(static_cast<uint32_t>(std::min<Duration>(report.age, 1h) / 1ms));
   request.set_detection_milliseconds(static_cast<uint32_t>(report.detection_time / 1ms));
+  request.set_writer_path(static_cast<uint32_t>(report.writer_path));
 }
 
 inline PairReport decode_report(const proto::PartnerRequest& request) {
@@ -60,7 +66,10 @@ inline PairReport decode_report(const proto::PartnerRequest& request) {
           .is_log_refused = request.is_log_refused(),
           .has_client_backlog = request.has_client_backlog(),
           .age = 1ms * request.age_milliseconds(),
-          .detection_time = 1ms * request.detection_milliseconds()};
+          .detection_time = 1ms * request.detection_milliseconds(),
+          .writer_path = request.writer_path() <= static_cast<uint32_t>(WriterPath::kReached)
+                             ? static_cast<WriterPath>(request.writer_path())
+                             : WriterPath::kUnknown};
 }
 
 }  // namespace buddy

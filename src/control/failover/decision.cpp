@@ -8,6 +8,10 @@
 namespace buddy {
 namespace {
 
+// A primary with an idle writer reports within this time. It leaves a new writer the time for the
+// failover, and for the next primary's wait for a dead holder.
+constexpr Duration kWriterReportWindow = 3 * kReportWindow;
+
 enum class Service { kNow, kAfterHandover, kAfterFill, kNone };
 
 // What clients get from a pair. Lower is better.
@@ -163,6 +167,14 @@ Duration get_remaining_witness_time(const Situation& situation) {
   return std::max(silence_timeout - report.age, Duration::zero());
 }
 
+// Whether the member of `report` can form a usable pair, and only that one would serve a writer.
+bool is_needed_by_writer(const PairReport& report, const Option& option,
+                         const PairReport& other_report) {
+  return report.writer_path == WriterPath::kReached &&
+         other_report.writer_path == WriterPath::kMissed && option.failure_rank == 0 &&
+         option.quality.service == Service::kNow && option.quality.health <= Health::kDegraded;
+}
+
 bool must_await_other_member(const Situation& situation, const Option& option, bool is_serving) {
   const Member& sender = situation.sender;
   const Member& other = situation.other;
@@ -180,6 +192,9 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
   }
   if (get_remaining_witness_time(situation) > 0s) return true;
 
+  if (!other.report && report.writer_path == WriterPath::kMissed &&
+      report.age < kWriterReportWindow)
+    return true;
   // An incomplete member serves nothing, so it leaves a complete one the time for a whole attempt.
   if (!other.report && report.age >= (sender.is_complete ? kReportWindow : kAttemptTimeout))
     return false;
@@ -190,7 +205,12 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
       .replacement = Candidate{}};
   const std::optional<Option> other_option =
       find_best_option(other, sender, other.report.value_or(expected_report), false, is_serving);
-  return other_option && *other_option < option;
+  if (!other_option) return false;
+  if (other.report) {
+    if (is_needed_by_writer(report, option, other.report->pair)) return false;
+    if (is_needed_by_writer(other.report->pair, *other_option, report)) return true;
+  }
+  return *other_option < option;
 }
 
 // A slow or incomplete pair blocks its clients whichever member is the primary. Their complaint is
@@ -206,6 +226,18 @@ void ignore_explained_complaint(Situation& situation) {
   if (is_pair_slow || !primary.is_complete) buddy.report->pair.client_health = Health::kHealthy;
 }
 
+// A writer may reach only the member that the directive would replace. If it reaches neither, it
+// may be dead, and the change takes nothing from it.
+bool may_strand_writer(const Situation& situation) {
+  const WriterPath path = get_sender_report(situation).pair.writer_path;
+  if (path != WriterPath::kMissed) return path == WriterPath::kProbing;
+  const Member& other = situation.other;
+  if (!other.is_heard || other.health == Health::kUnreachable) return false;
+  return !other.report || !other.report->pair.is_directed ||
+         other.report->pair.writer_path == WriterPath::kProbing ||
+         other.report->pair.writer_path == WriterPath::kReached;
+}
+
 bool may_follow_directive(const Situation& situation, bool is_serving) {
   const Member& other = situation.other;
   const MemberReport& report = get_sender_report(situation);
@@ -214,7 +246,7 @@ bool may_follow_directive(const Situation& situation, bool is_serving) {
   // A directive can outlive the fill that completed the other member.
   const bool deposes_complete_member = !situation.sender.is_complete && other.is_complete &&
                                        other.is_heard && other.health != Health::kUnreachable;
-  return !deposes_complete_member && candidate.failure_rank == 0 &&
+  return !deposes_complete_member && !may_strand_writer(situation) && candidate.failure_rank == 0 &&
          candidate.health != Health::kUnreachable &&
          is_link_acceptable(situation.sender, other, report, candidate, is_serving) &&
          (replaces_partner ? may_replace_partner(report.pair, situation.is_other_lost)
@@ -252,6 +284,23 @@ void discard_outdated_facts(Situation& situation) {
 }
 
 }  // namespace
+
+void apply_writer_paths(Situation& situation) {
+  if (!situation.other.report || !situation.sender.report) return;
+  const bool is_primary = situation.sender.is_primary;
+  const PairReport& primary = (is_primary ? situation.sender : situation.other).report->pair;
+  PairReport& buddy = (is_primary ? situation.other : situation.sender).report->pair;
+  if (buddy.writer_path != WriterPath::kReached) {
+    // Across a silent link, the buddy's client can get service only at the writer's expense.
+    if (primary.writer_path == WriterPath::kReached && buddy.client_health >= Health::kBlocked &&
+        primary.partner_health == Health::kUnreachable)
+      buddy.client_health = Health::kHealthy;
+  } else if (primary.writer_path == WriterPath::kMissed && primary.is_directed) {
+    // An idle writer does not complain by itself.
+    buddy.client_health = std::max(buddy.client_health, Health::kBlocked);
+    buddy.age = std::max(buddy.age, kReportWindow);
+  }
+}
 
 Decision choose_configuration(Situation situation) {
   discard_outdated_facts(situation);

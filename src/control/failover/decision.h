@@ -111,6 +111,10 @@ inline constexpr std::array kCauseNames = {"directive",      "member_absent", "m
 // The most severe fault of a pair that choose_configuration changes.
 Cause find_cause(const Situation& situation);
 
+// Makes the writers' paths override the complaints of other clients. Call it before the functions
+// below.
+void apply_writer_paths(Situation& situation);
+
 // Ranks the pairs that either member can form, and changes the pair only for a strictly better one.
 Decision choose_configuration(Situation situation);
 

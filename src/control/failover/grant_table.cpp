@@ -16,6 +16,12 @@ void GrantTable::put_grant(VolumeId volume, const IssuedGrant& grant) {
   last_epoch_ = grant.epoch;
 }
 
+void GrantTable::record_append(VolumeId volume) {
+  IssuedGrant& grant = entries_.at(volume).grant;
+  grant.awaits_append = false;
+  grant.issue_time = runtime_.get_time();
+}
+
 void GrantTable::record_commit(VolumeId volume, uint64_t log_index) {
   entries_.at(volume).grant.commit_index = log_index;
 }
@@ -57,6 +63,11 @@ bool GrantTable::is_interrupted(VolumeId volume, Duration max_age) const {
 bool GrantTable::is_idle(VolumeId volume, Epoch epoch) const {
   const Entry* entry = find_entry(volume);
   return entry != nullptr && entry->grant.epoch == epoch && entry->grant.is_idle;
+}
+
+bool GrantTable::has_failed_start(VolumeId volume) const {
+  const Entry* entry = find_entry(volume);
+  return entry != nullptr && entry->has_failed_start;
 }
 
 bool GrantTable::lacks_candidate(VolumeId volume) const {

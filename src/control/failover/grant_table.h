@@ -21,6 +21,8 @@ struct IssuedGrant {
   Cause cause{};
   bool is_optional = false;
   bool is_idle = false;  // See PartnerRequest.
+  // It is not sent before the log has stored a later record.
+  bool awaits_append = false;
   // The log index of its queued commit, or 0.
   uint64_t commit_index = 0;
 
@@ -43,6 +45,8 @@ class GrantTable {
 
   // Replaces the volume's grant. `grant.epoch` is above every earlier one.
   void put_grant(VolumeId volume, const IssuedGrant& grant);
+  // The append that the volume's valid grant awaits has succeeded, which starts its attempt.
+  void record_append(VolumeId volume);
   // The commit of the volume's valid grant is queued at `log_index`.
   void record_commit(VolumeId volume, uint64_t log_index);
   void revoke_grant(VolumeId volume);
@@ -66,6 +70,10 @@ class GrantTable {
   void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }
   bool lacks_candidate(VolumeId volume) const;
 
+  // The primary of an unstarted volume has reached no buddy for a while.
+  void record_failed_start(VolumeId volume) { entries_[volume].has_failed_start = true; }
+  bool has_failed_start(VolumeId volume) const;
+
   void erase_volume(VolumeId volume) { entries_.erase(volume); }
   void prefetch_volume(VolumeId volume) const { prefetch_object(find_entry(volume)); }
 
@@ -75,6 +83,7 @@ class GrantTable {
     FailoverHistory history;
     MonotonicTime interruption_time = MonotonicTime::min();
     bool lacks_candidate = false;
+    bool has_failed_start = false;
   };
 
   const Entry* find_entry(VolumeId volume) const;

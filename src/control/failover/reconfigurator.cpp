@@ -21,6 +21,8 @@ constexpr int kWaitRetryDivisor = 8;
 constexpr Duration kWaitRetryDelayPerVolume = 100us;
 // A directive is repeated for this long.
 constexpr Duration kDirectiveLifetime = kStallBound;
+// The primary of a new volume has this long to find a buddy that it reaches.
+constexpr Duration kStartAttemptTimeout = 3s;
 // A failover may be a false suspicion, so a volume's hold-down doubles only three times.
 constexpr size_t kMaxLossCount = 4;
 
@@ -160,7 +162,10 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
 
   const IssuedGrant* grant = context_.grants.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &sender) {
-    if (grant->attempt == request.attempt()) return send_grant(*volume, *grant);
+    if (grant->attempt == request.attempt()) {
+      if (!grant->awaits_append) send_grant(*volume, *grant);
+      return;
+    }
     // The report of a later attempt may have overtaken this one in the work queue.
     if (request.is_idle() && !grant->is_idle &&
         context_.grants.find_outstanding_grant(id, kAttemptTimeout) != nullptr)
@@ -203,6 +208,9 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     return tl::unexpected(wait_delay);
   }
 
+  if (!volume.has_started() && sender.id == volume.primary &&
+      report.pair.partner_health == Health::kUnreachable && report.pair.age >= kStartAttemptTimeout)
+    context_.grants.record_failed_start(volume.id);
   if (report.pair.has_writer_evidence && try_clear_truncation(volume, sender))
     return tl::unexpected(kMinWaitRetryDelay);
   // The loss of the partner does not bring back what the sender's recovery has dropped.
@@ -217,6 +225,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   report.has_several_impaired_links = finder.has_several_impaired_links();
   report.partner_failure_rank = finder.get_failure_rank(other);
   Situation situation = describe_situation(volume, sender, report);
+  apply_writer_paths(situation);
   // Probes add to a congestion, so a serving pair causes none until it has a backlog.
   const bool is_sender_slow = has_slow_network(context_, sender);
   const bool must_leave_slow_link =
@@ -240,11 +249,18 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   }
 
   const bool is_serving = is_pair_serving(situation);
+  // Without its commit, the change would stop the volume. A backlog has no time for that check.
+  const bool awaits_append = is_serving && !situation.has_client_backlog;
   if (decision == Decision::kFollowDirective)
-    return Change{directed, Cause::kDirective, is_serving};
+    return Change{directed, Cause::kDirective, is_serving, awaits_append};
   if (decision != Decision::kKeep) {
     return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation),
-                  is_serving};
+                  is_serving, awaits_append};
+  }
+  if (directed != nullptr && report.pair.writer_path == WriterPath::kMissed &&
+      directives_.at(volume.id).should_probe_writers) {
+    transmit_directive(volume.id, directives_.at(volume.id), other);
+    return tl::unexpected(kMaxWaitRetryDelay);
   }
   // The planner tries again after its back-off. The first refusal may only be due to a heal.
   if (directed != nullptr && (is_sender_slow || has_slow_network(context_, *directed)) &&
@@ -351,7 +367,8 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
                           .issue_time = context_.runtime.get_time(),
                           .cause = change.cause,
                           .is_optional = change.is_optional,
-                          .is_idle = request.is_idle()};
+                          .is_idle = request.is_idle(),
+                          .awaits_append = change.awaits_append};
   context_.grants.put_grant(volume.id, grant);
   if (volume.find_copy(candidate.id) == nullptr)
     placement_.record_empty_buddy(candidate, request.write_load());
@@ -369,7 +386,19 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
   counts.set_grant_count(counts.grant_count() + 1);
   log_event(LogLevel::kDebug, "epoch_granted", "volume={} epoch={} proposer={} candidate={}",
             volume.id, grant.epoch, proposer.server->name, candidate.server->name);
+  if (grant.awaits_append) return send_grant_after_append(volume.id, grant.epoch);
   send_grant(volume, grant);
+}
+
+// The last append can be kLeadershipTimeout old, and the log may have failed since.
+void Reconfigurator::send_grant_after_append(VolumeId id, Epoch epoch) {
+  context_.queue.call_when_applied([this, id, epoch] {
+    const Volume* volume = context_.state.volumes.find(id);
+    const IssuedGrant* grant = context_.grants.find_valid_grant(id);
+    if (volume == nullptr || grant == nullptr || grant->epoch != epoch) return;
+    context_.grants.record_append(id);
+    if (sessions_.has_session(*grant->proposer)) send_grant(*volume, *grant);
+  });
 }
 
 void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) {
@@ -410,20 +439,30 @@ bool Reconfigurator::send_directive(const Volume& volume, const Disk& proposer,
   // A reconfiguration that restores service or redundancy is not optional.
   const bool is_optional = volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
                            context_.monitor.is_alive(context_.get_disk(volume.primary));
-  if (is_optional && context_.runtime.get_time() < get_hold_down_end(volume.id, proposer))
+  // A writer that reaches the other member also reaches a candidate on that member's host, and
+  // takes the proposer's role for that candidate. So the proposer's own path is irrelevant.
+  const bool is_move = !volume.is_member(candidate.id);
+  const bool is_move_within_host =
+      is_move &&
+      !are_independent(candidate, context_.get_disk(volume.get_other_member(proposer.id)));
+  if (is_optional && !is_move_within_host &&
+      context_.runtime.get_time() < get_hold_down_end(volume.id, proposer))
     return false;
-  const Directive& directive =
-      directives_[volume.id] = {volume.epoch, &proposer, &candidate, context_.runtime.get_time()};
-  transmit_directive(volume.id, directive);
+  const bool should_probe_writers = is_optional && is_move && !is_move_within_host;
+  const Directive& directive = directives_[volume.id] = {
+      volume.epoch, &proposer, &candidate, context_.runtime.get_time(), should_probe_writers};
+  transmit_directive(volume.id, directive, proposer);
   start_timer();
   return true;
 }
 
-void Reconfigurator::transmit_directive(VolumeId volume, const Directive& directive) {
-  if (!sessions_.has_session(*directive.proposer)) return;
-  proto::Directive& message = *sessions_.get_outbox(*directive.proposer).add_directives();
+void Reconfigurator::transmit_directive(VolumeId volume, const Directive& directive,
+                                        const Disk& recipient) {
+  if (!sessions_.has_session(recipient)) return;
+  proto::Directive& message = *sessions_.get_outbox(recipient).add_directives();
   message.set_volume(to_integer(volume));
   message.set_epoch(to_integer(directive.epoch));
+  message.set_should_probe_writers(directive.should_probe_writers);
 }
 
 void Reconfigurator::start_timer() {
@@ -445,7 +484,7 @@ void Reconfigurator::handle_timer() {
       entry = directives_.erase(entry);
       continue;
     }
-    if (age >= kReportRepeatInterval / 2) transmit_directive(id, directive);
+    if (age >= kReportRepeatInterval / 2) transmit_directive(id, directive, *directive.proposer);
     ++entry;
   }
   if (!directives_.empty() || !reports_.empty() || overload_detector_.has_reports()) start_timer();

@@ -5,6 +5,7 @@
 // - Only a current member gets a grant, and only the volume's last grant can commit.
 // - No grant is issued while a change of the volume is in the log queue.
 // - A grant is void once either disk has restarted or been lost, or the candidate was released.
+// - A grant that ends a serving epoch without need is sent only after a further append to the log.
 // - Grants are not durable, so no later leader commits them.
 
 #include <map>
@@ -40,6 +41,7 @@ class Reconfigurator {
     const Disk* proposer = nullptr;
     const Disk* candidate = nullptr;
     MonotonicTime start_time{};
+    bool should_probe_writers = false;
   };
 
   // The recent reports of a volume whose members are both alive.
@@ -59,6 +61,7 @@ class Reconfigurator {
     const Disk* candidate = nullptr;
     Cause cause{};
     bool is_optional = false;
+    bool awaits_append = false;
   };
 
   // A change, or the delay after which the member should report again.
@@ -82,8 +85,9 @@ class Reconfigurator {
   void issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
                    const proto::PartnerRequest& request);
   void send_grant(const Volume& volume, const IssuedGrant& grant);
+  void send_grant_after_append(VolumeId id, Epoch epoch);
   void send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt, Duration retry_delay);
-  void transmit_directive(VolumeId volume, const Directive& directive);
+  void transmit_directive(VolumeId volume, const Directive& directive, const Disk& recipient);
   // Repeats the directives, and erases those and the reports that have expired.
   void handle_timer();
   void start_timer();

@@ -102,8 +102,10 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
   }
 }
 
-void VolumeStatistics::record_stalls(const Disk& sender, const proto::ServerMessage& message,
-                                     MonotonicTime now) {
+std::vector<VolumeId> VolumeStatistics::record_stalls(const Disk& sender,
+                                                      const proto::ServerMessage& message,
+                                                      MonotonicTime now) {
+  std::vector<VolumeId> blocked_volumes;
   for (const proto::PartnerRequest& request : message.partner_requests()) {
     const PairReport report = decode_report(request);
     // A slow or full partner also causes a client's complaint, although the pair answers.
@@ -120,7 +122,9 @@ void VolumeStatistics::record_stalls(const Disk& sender, const proto::ServerMess
         report.is_stalled() ? &StallReports::pair_expiry : &StallReports::client_path_expiry, now);
     if (report.partner_health == Health::kUnreachable && report.detection_time > 0s)
       silent_links_[{sender.id, volume->get_other_member(sender.id)}] = last_stall_expiry_;
+    if (!report.is_stalled()) blocked_volumes.push_back(volume->id);
   }
+  return blocked_volumes;
 }
 
 void VolumeStatistics::record_client_stalls(const proto::RouteRequest& request, MonotonicTime now) {

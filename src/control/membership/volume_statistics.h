@@ -25,7 +25,9 @@ class VolumeStatistics {
 
   void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
   void record_copy_size(DiskId disk, const proto::CopyReport& report, MonotonicTime now);
-  void record_stalls(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
+  // Returns the volumes for which it has recorded Stall::kClientPath.
+  std::vector<VolumeId> record_stalls(const Disk& sender, const proto::ServerMessage& message,
+                                      MonotonicTime now);
   void record_client_stalls(const proto::RouteRequest& request, MonotonicTime now);
   void erase_volume(VolumeId volume) {
     entries_.erase(volume);

@@ -182,6 +182,12 @@ std::optional<Placement::Pair> Placement::reserve_pair(const CopyDemand& demand,
   return pair;
 }
 
+void Placement::swap_roles(Pair& pair) {
+  --queued_primary_counts_[pair.primary->id];
+  std::swap(pair.primary, pair.buddy);
+  ++queued_primary_counts_[pair.primary->id];
+}
+
 void Placement::release_pair(const Pair& pair) {
   --queued_primary_counts_[pair.primary->id];
   for (const Disk* disk : {pair.primary, pair.buddy})

@@ -48,6 +48,8 @@ class Placement {
   // release_pair once the volume has been applied or abandoned.
   std::optional<Pair> reserve_pair(const CopyDemand& demand, std::string_view preferred_zone);
   void release_pair(const Pair& pair);
+  // `pair` is reserved.
+  void swap_roles(Pair& pair);
 
   // Both return null if no disk qualifies, and never a disk that has a copy of `volume`, except
   // that the target of a rebuild may be a retained copy without a reservation.

@@ -299,13 +299,16 @@ void VolumeCreator::relocate_unstartable_volumes() {
         status.is_reachable ? status.condition == proto::CONDITION_FAILED_DISK ||
                                   status.condition == proto::CONDITION_FULL_DISK
                             : context_.runtime.get_time() - status.change_time >= kAbsenceTimeout;
-    if (!is_primary_unusable || volume.is_unconfirmed || context_.has_pending_change(id)) continue;
-    const auto pair =
+    if (!is_primary_unusable && !context_.grants.has_failed_start(id)) continue;
+    if (volume.is_unconfirmed || context_.has_pending_change(id)) continue;
+    auto pair =
         placement_.reserve_pair({.reserved_bytes = volume.size_bytes}, volume.preferred_zone);
     if (!pair) return;
+    // Placement does not know that this disk reaches no buddy.
+    if (pair->primary == &primary) placement_.swap_roles(*pair);
     log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,
               pair->primary->server->name);
-    context_.grants.revoke_grant(id);
+    context_.grants.erase_volume(id);
     proto::LogEntry entry;
     *entry.mutable_put_volume() = encode_volume(context_.state, volume);
     entry.mutable_put_volume()->clear_copies();

@@ -38,6 +38,9 @@ class CopyOperations final : public RecoveryContext {
   bool is_mass_failover() const override { return context_.work.is_mass_failover(); }
   bool has_session(const Disk& disk) const override { return sessions_.has_session(disk); }
   bool is_volume_busy(VolumeId volume) const override;
+  bool has_blocked_client(const Volume& volume) const override {
+    return statistics_.get_stall(volume, context_.runtime.get_time()) == Stall::kClientPath;
+  }
   std::string_view get_preferred_zone(const Volume& volume) const override;
   double get_request_rate(VolumeId volume) const override;
   double get_busiest_volume_rate(DiskId disk) const override;

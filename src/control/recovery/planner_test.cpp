@@ -524,10 +524,9 @@ TEST_F(PlannerTest, DrainMakesItsTargetThePrimaryIfTheSurvivorLosesThatRole) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
 }
 
-TEST_F(PlannerTest, DrainRepeatsTheSwapIfItsTargetIsOnTheHostOfThePrimary) {
+TEST_F(PlannerTest, DrainSkipsARevertedSwapIfItsTargetIsOnTheHostOfThePrimary) {
   state.servers.at(state.disks[kC].server->name).host_index = state.disks[kA].server->host_index;
   revert_swap_of_drain();
-  commit_directive(kB, kA, 1000);
   commit_directive(kB, kC, 1000);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
 }

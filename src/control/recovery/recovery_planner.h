@@ -71,6 +71,8 @@ class RecoveryContext {
   // A record of the volume is in flight or a recent grant is outstanding, or it is unconfirmed.
   // reserve_copy, release_copy and send_directive then decline; try again later.
   virtual bool is_volume_busy(VolumeId volume) const = 0;
+  // A client has been unable to use the primary for a while, although the pair works.
+  virtual bool has_blocked_client(const Volume& /*volume*/) const { return false; }
   // Where the primary should be: the client's zone if it is known, else the one given at creation.
   virtual std::string_view get_preferred_zone(const Volume& volume) const = 0;
   // Of the last few seconds, or 0 if unknown: a volume's requests per second, and the highest bytes
@@ -142,7 +144,8 @@ class RecoveryPlanner {
  public:
   virtual ~RecoveryPlanner() = default;
 
-  // Any change to the volume's record, including creation and deletion.
+  // Any change to the volume's record, including creation and deletion. Also each report that
+  // makes RecoveryContext::has_blocked_client true.
   virtual void on_volume_changed(VolumeId volume) = 0;
   // Any change to is_reachable, condition, has_session, the disk's record or its server's mode. For
   // a lost disk, on_volume_changed is also called for each volume that had a copy there.

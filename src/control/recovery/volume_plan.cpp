@@ -112,9 +112,11 @@ class VolumePlanner {
   }
 
   // The short hold-down ends before the reports that has_outgrown_disk needs, so a volume with
-  // snapshots waits for the whole one.
+  // snapshots waits for the whole one. A blocked client may reach the copy, so it ends either.
   Availability get_rejoin_availability(DiskId disk) const {
     const Availability availability = get_disk(disk).availability;
+    if (context_.has_blocked_client(volume_))
+      return availability == Availability::kHeldDown ? Availability::kStable : availability;
     if (availability != Availability::kStable || volume_.get_lineage().snapshots().empty())
       return availability;
     const DiskStatus& status = context_.get_disk_status(disk);
@@ -358,12 +360,13 @@ class VolumePlanner {
   }
 
   FillPriority get_repair_priority(DiskId target) const {
+    const Copy* copy = volume_.find_copy(target);
+    const bool is_replay = copy != nullptr && has_base_data(*copy);
+    if (is_replay && context_.has_blocked_client(volume_)) return FillPriority::kUnavailable;
     if (has_too_many_copies() || !get_single_copy_ranges(target).empty()) {
       return FillPriority::kUnderReplicated;
     }
-    const Copy* copy = volume_.find_copy(target);
-    return copy != nullptr && has_base_data(*copy) ? FillPriority::kReplay
-                                                   : FillPriority::kFullCopy;
+    return is_replay ? FillPriority::kReplay : FillPriority::kFullCopy;
   }
 
   // Among the copies that already have their space, the one with the fewest remaining bytes, or 0.
@@ -485,7 +488,10 @@ class VolumePlanner {
       return plan_step(PlanStep::kReconfigure, outgoing_disk, target, priority);
     }
     VolumePlan plan = plan_step(PlanStep::kReconfigure, survivor, target, priority);
-    // A buddy that replaced its primary directly would first have to wait out the lease.
+    // A target on the outgoing disk's host can join only the survivor, and the client would revert
+    // a swap before that. It takes the primary's role for the target instead, after the replay.
+    if (is_demoted(survivor) && !can_pair(outgoing_disk, target)) return plan;
+    // The swap shows whether the client reaches the survivor.
     if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = outgoing_disk;
     return plan;
   }

@@ -159,5 +159,16 @@ TEST_F(PartialPartitionTest, SurvivorThatReachesOnlyTheStandbysGetsAFailover) {
   EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
 }
 
+TEST_F(PartialPartitionTest, SurvivorGetsAFailoverIfEachControllerMissesOneServer) {
+  start_cluster(make_stall_options(/*server_count=*/9));
+  const SimulatedController& leader = *cluster->find_leader();
+  for (const SimulatedController& controller : cluster->get_controllers())
+    partition_processes(&controller == &leader ? *old_buddy : *list_spare_servers()[0], controller);
+  cluster->run_for(5s);
+  cluster->crash_server(*old_primary);
+  check_known_failure(measure_stall() <= kStallBound,
+                      "no standby takes over if it hears as many disks as the leader");
+}
+
 }  // namespace
 }  // namespace buddy
