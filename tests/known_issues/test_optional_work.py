@@ -19,7 +19,7 @@ from queued_writer import STALL_BOUND_SECONDS
 from timed_export import TimedExport, list_stalled_writers
 
 
-@known_bug("the leader grants optional swaps that it cannot commit", is_intermittent=True)
+@known_bug("a pair cannot resume while its commit is uncertain", is_intermittent=True)
 def test_healthy_volumes_serve_if_etcd_fails_during_rebalancing(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.run("volume", "create", "disk", "--count", 60, "--size", "1M", "--zone", "zone-1")
