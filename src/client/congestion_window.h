@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "client/path_delay.h"
 #include "common/units.h"
 
 namespace buddy {
@@ -36,12 +37,14 @@ class CongestionWindow {
     MonotonicTime reply_time{};
     Duration queue_delay{};
     Duration max_timely_delay{};
+    Duration path_delay{};         // PathDelay::get_delay().
     uint64_t bytes_in_flight = 0;  // With this attempt.
     uint64_t max_window_bytes = 0;
     // One request has taken so long to send that the stall bound needs a higher rate.
     bool is_request_overdue = false;
 
     Duration get_latency() const { return reply_time - send_time; }
+    bool is_collapsed() const { return get_latency() > path_delay + PathDelay::kCollapseLatency; }
   };
 
   CongestionWindow(const Limits& limits, uint64_t& client_excess_bytes)
@@ -53,7 +56,7 @@ class CongestionWindow {
   // Whether it has shrunk recently.
   bool is_congested(MonotonicTime now) const { return now < congestion_end_time_; }
   // Whether it allows less than the minimum rate.
-  bool is_starved(Duration latency) const;
+  bool is_starved(const Sample& sample) const;
 
   // Returns how many more bytes fit.
   uint64_t compute_free_bytes(uint64_t bytes_in_flight, MonotonicTime now);
@@ -69,6 +72,8 @@ class CongestionWindow {
   void handle_loss(MonotonicTime now);
   // Raises the size to the minimum rate of a new path with that `latency`.
   void handle_path_change(Duration latency, MonotonicTime now);
+  // The delay to which the window has yielded was the path's own. It doubles again.
+  void restart_growth(MonotonicTime now);
 
  private:
   // The replies since the last timely one.

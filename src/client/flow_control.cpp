@@ -59,6 +59,8 @@ FlowControl::FlowControl(SharedState& shared) : shared_(shared) {
 }
 
 bool FlowControl::check_window(const VolumeRequest& request, MonotonicTime now) {
+  if (request.has_range() && shared_.path_delay.is_paused(reply_time_, now)) return false;
+  apply_path_delay(now);
   if (overload_window_.compute_free_bytes(bytes_in_flight_ + overdue_write_bytes_, now) == 0 &&
       bytes_in_flight_ > 0) {
     return false;
@@ -97,6 +99,7 @@ uint64_t FlowControl::get_part_bytes(const VolumeRequest& request, MonotonicTime
 
 void FlowControl::add_attempt(RequestPart& part) {
   const MonotonicTime now = part.send_time;
+  shared_.path_delay.record_attempt(now);
   part.charged_bytes = get_charge_bytes(part);
   bytes_in_flight_ += part.charged_bytes;
   overload_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
@@ -123,7 +126,8 @@ void FlowControl::remove_attempt(RequestPart& part) {
 }
 
 void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) {
-  if (part.charged_bytes == 0 || now <= part.send_time + kOverdueLatency) return;
+  const Duration max_latency = shared_.path_delay.get_delay() + kOverdueLatency;
+  if (part.charged_bytes == 0 || now <= part.send_time + max_latency) return;
   remove_attempt(part);
   overload_window_.handle_overdue_attempt();
   if (part.operation == Operation::kWrite) overdue_write_bytes_ += get_charge_bytes(part);
@@ -141,7 +145,8 @@ void FlowControl::finish_attempt(RequestPart& part, const ClientReply& reply) {
   const bool is_failover =
       reply.status != ReplyStatus::kOk &&
       std::max(now - part.send_time - reply.server_time, reply.buddy_round_trip) <= kMaxRoundTrip;
-  if (now >= part.send_time + kLossLatency && !is_failover) overload_window_.handle_loss(now);
+  if (now >= part.send_time + shared_.path_delay.get_delay() + kLossLatency && !is_failover)
+    overload_window_.handle_loss(now);
 }
 
 void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply,
@@ -152,24 +157,30 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
   // A read's round trip to the buddy is outside its server_time, and a write's is inside.
   const Duration network_time =
       std::max(latency - reply.server_time, Duration::zero()) + reply.buddy_round_trip;
-  // A delay that remains at the minimum rate is the path's own.
-  if (network_time < min_network_time_ || overload_window_.is_starved(latency)) {
-    min_network_time_ = network_time;
-  }
-  const Duration overload_delay =
-      network_time - min_network_time_ + reply.server_time / kServerTimeDivisor;
+  reply_time_ = now;
+  shared_.path_delay.add_sample(
+      {.network_time = network_time,
+       .send_time = part.send_time,
+       .reply_time = now,
+       .is_window_minimal = overload_window_.get_size_bytes() == kBlockBytes});
+  apply_path_delay(now);
   // The upper limit forgets a pause at once.
   mean_latency_ = std::min(mean_latency_ + (latency - mean_latency_) / 8, 2 * latency);
   CongestionWindow::Sample sample{
       .size_bytes = get_charge_bytes(part),
       .send_time = part.send_time,
       .reply_time = now,
-      .queue_delay = overload_delay,
       .max_timely_delay = kOverloadQueueDelay,
+      .path_delay = shared_.path_delay.get_delay(),
       .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
       .max_window_bytes = kMaxBytesInFlight,
       .is_request_overdue =
           part.is_bulk && now >= request_start_time_ + compute_max_send_duration(*part.request)};
+  // A delay that remains at the minimum rate is the path's own.
+  min_network_time_ = overload_window_.is_starved(sample)
+                          ? network_time
+                          : std::clamp(min_network_time_, sample.path_delay, network_time);
+  sample.queue_delay = network_time - min_network_time_ + reply.server_time / kServerTimeDivisor;
   overload_window_.handle_sample(sample);
 
   const Duration base = base_delay_.add_sample(network_time, part.send_time, now, is_draining(now));
@@ -193,12 +204,27 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
   bulk_window_.handle_sample(sample);
 }
 
+void FlowControl::apply_path_delay(MonotonicTime now) {
+  const MonotonicTime increase_time = shared_.path_delay.get_increase_time();
+  if (std::exchange(path_increase_time_, increase_time) != increase_time) restart_windows(now);
+}
+
+void FlowControl::restart_windows(MonotonicTime now) {
+  base_delay_ = {};
+  min_network_time_ = Duration::max();
+  bulk_window_.restart_growth(now);
+  overload_window_.restart_growth(now);
+}
+
 // Over a long path, growing from one block would take longer than the failover did. A write needs a
 // second round trip for the buddy.
 void FlowControl::handle_path_change(Duration round_trip) {
   base_delay_ = {};
+  reply_time_ = MonotonicTime::min();
   if (round_trip > kMaxRoundTrip) return;
-  overload_window_.handle_path_change(2 * round_trip, shared_.runtime.get_time());
+  const MonotonicTime now = shared_.runtime.get_time();
+  restart_windows(now);
+  overload_window_.handle_path_change(2 * round_trip, now);
 }
 
 bool FlowControl::is_draining(MonotonicTime now) const {

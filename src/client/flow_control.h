@@ -9,6 +9,7 @@
 #include "client/base_delay.h"
 #include "client/congestion_window.h"
 #include "client/demand_estimator.h"
+#include "client/path_delay.h"
 #include "client/rate_limiter.h"
 #include "client/request.h"
 
@@ -38,6 +39,7 @@ class FlowControl {
     Runtime& runtime;
     uint64_t overload_excess_bytes = 0;
     uint64_t bulk_excess_bytes = 0;
+    PathDelay path_delay;
   };
 
   explicit FlowControl(SharedState& shared);
@@ -66,6 +68,9 @@ class FlowControl {
   bool is_ordinary(const VolumeRequest& request, MonotonicTime now) const;
   void remove_attempt(RequestPart& part);
   bool is_draining(MonotonicTime now) const;
+  void apply_path_delay(MonotonicTime now);
+  // The path has changed, so its former delays say nothing about a queue.
+  void restart_windows(MonotonicTime now);
 
   SharedState& shared_;
   CongestionWindow overload_window_{kOverloadLimits, shared_.overload_excess_bytes};
@@ -73,7 +78,9 @@ class FlowControl {
   RateLimiter ordinary_limiter_;
   BaseDelay base_delay_;
   DemandEstimator demand_;
+  MonotonicTime reply_time_ = MonotonicTime::min();  // In this epoch.
   MonotonicTime bulk_reply_time_{};
+  MonotonicTime path_increase_time_ = MonotonicTime::min();  // As last applied.
   Duration min_network_time_ = Duration::max();
   Duration mean_latency_{};
   MonotonicTime next_send_time_{};

@@ -13,7 +13,7 @@ from timed_export import TimedExport
 pytestmark = needs_packet_delays
 
 
-@known_bug("above 1 s, the window stays at one block", is_intermittent=True)
+@known_bug("the probe takes several round trips", is_intermittent=True)
 @in_private_namespaces
 def test_round_trip_of_over_a_second_is_not_multiplied(create_cluster):
     cluster, _ = start_partitionable_cluster(create_cluster, "--servers", 2)
@@ -27,7 +27,7 @@ def test_round_trip_of_over_a_second_is_not_multiplied(create_cluster):
         assert longest_seconds <= STALL_BOUND_SECONDS
 
 
-@known_bug("the bulk window grows from 16 KiB after a failover", is_intermittent=True)
+@known_bug("TCP's slow start can count as a loss", is_intermittent=True)
 @in_private_namespaces
 def test_large_write_fits_the_stall_bound_in_a_failover_on_long_links(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)

@@ -1,19 +1,18 @@
 # The client's window took a longer path for a queue
 
-**Still open.** The fix below made other cases worse, and was [undone](../../decisions/queue-or-path.md). Only the change to the bench remains.
+**Partly open.** [The decision](../../decisions/queue-or-path.md) has the numbers, the failed attempts, a first fix that was undone, and what is left.
 
 **Found by** the models that tested the limits and checked the record, and by the review of the design. A round trip of 1.1 s became a wait of 57 s. A failover to a path that was 10 ms longer stalled a writer
-for 8.2 s, and a write of 1 MiB took 5.5 s in a failover on links of 150 ms. Minimum rates that exceeded a link built a queue of 6 s.
+for 8.2 s, and a write of 1 MiB took 5.5 s in a failover on links of 150 ms. Large reads over a link with jitter broke the stall bound in 6 of 60 seeds.
 
-**Cause.** The base delay could rise only at the minimum rate, and only below 1 s. That rate was multiplied by the current latency. The bulk window kept the former pair's base.
+**Cause.** Both windows kept the delays of the former pair. The lowest network time could rise only at the minimum rate, and only below 1 s.
 
-**Fix.** A delay that a decrease does not lower is the path's. [The decision](../../decisions/queue-or-path.md) has the rules, the numbers and the failed attempts.
+**Fix.** A new epoch restarts both. A client whose replies all take over 1 s pauses, and measures the path's own delay with a single probe.
 
-**Rerun,** once each. The failover's longest write took 0.2 s, and the write of 1 MiB 3.8 s, both before the last change to the rule for a loss. At 1.1 s the longest request took 20 s, before the last change to the rule for an overdue attempt. So that case is only better.
+**Rerun,** at a load average of 150 to 200. The failover's longest write took 4.1 s, late in the run and long after the failover. At 1.1 s the longest request took 19 s. The write of 1 MiB took 7.2 s, so that case is open.
 
-**Cost.** A volume with a backlog of over 2 s has no minimum rate in a queue. No format or message changed.
+**Cost.** A pause delays a client's requests by about two round trips of over 1 s. If 16 clients saturate a link with a queue of seconds, the longest request of their busy volumes rises from 4.7 to 8.4 s. No format or message changed.
 
-**Tests.** `LongerPathTest`, `FairnessTest.MinimumRatesOfOrdinaryVolumesExceedLink`, which again limits the longest latency, and `test_round_trip_of_over_a_second_is_not_multiplied`. Each failed or exceeded its
-new limit without the fix, except the scenario with a varying round trip, which guards against the fix, and the one with an initial delay, which is a known miss.
+**Tests.** `LongerPathTest`, `PathDelayTest` and `test_failover_to_a_slightly_longer_path_fits_the_stall_bound`. `test_round_trip_of_over_a_second_is_not_multiplied` passed 9 of 10 runs, and stays an expected failure.
 
 **The bench** had reported a full backlog and a request's wait as one figure. It now prints both beside the stall, which is unchanged.
