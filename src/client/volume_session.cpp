@@ -435,7 +435,8 @@ void VolumeSession::send_part(RequestPart& part) {
                        .operation = part.operation,
                        .flags = request.flags,
                        .acknowledged_epoch = acknowledgement_.epoch,
-                       .acknowledged_generation = acknowledgement_.generation};
+                       .acknowledged_generation = acknowledgement_.generation,
+                       .submit_read_count = request.submit_read_count};
   if (request.user != nullptr) header.delivered = request.user->delivered;
   if (request.change) header.length_bytes += (part.send_time - request.submit_time) / 1ms;
   if (part.operation == Operation::kReserve) header.length_bytes = table_version_;
@@ -454,7 +455,6 @@ void VolumeSession::send_part(RequestPart& part) {
     header.epoch = {};
   } else if (request.is_modification()) {
     header.identity = identify_attempt(part);
-    header.submit_read_count = request.submit_read_count;
   }
   primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
 }

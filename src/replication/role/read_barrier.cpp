@@ -56,10 +56,9 @@ void ReadBarrier::record_request(const ClientRequest& request,
     return std::ranges::count(writable_generations, entry.first) == 0;
   });
   ++read_count_;
-  const uint64_t submit_number =
-      is_modification(request.operation) && request.submit_read_count != 0
-          ? std::min(request.submit_read_count, read_count_)
-          : read_count_;
+  const uint64_t submit_number = request.submit_read_count != 0
+                                     ? std::min(request.submit_read_count, read_count_)
+                                     : read_count_;
   if (recent_requests_.size() == kRecentRequestCount) {
     last_evicted_number_ = recent_requests_.front().number;
     recent_requests_.pop_front();

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "health/stall_bound.h"
 #include "simulator/scenarios/attachment_fixture.h"
 
 namespace buddy {
@@ -235,6 +236,23 @@ TEST_F(RepeatedWriteTest, ContendingWritersEachGetOneWritePerRoundTrip) {
   }
   ASSERT_TRUE(cluster->run_until([&] { return success_count == writers.size() * kWriteCount; }));
   EXPECT_LT(cluster->get_world().get_time() - start_time, 3 * kWriteCount * kRoundTrip / 2);
+}
+
+TEST_F(RepeatedWriteTest, ContendingWritersThatAlsoReadKeepTheStallBound) {
+  constexpr size_t kRequestCount = 32;
+  const std::vector writers = {add_writer("a"), add_writer("b"), add_writer("c"), add_writer("d")};
+  for (const Writer& writer : writers) set_reply_delay(writer, 100ms);
+  const Duration start_time = cluster->get_world().get_time();
+  size_t success_count = 0;
+  const auto count_success = [&](const auto& result) { success_count += result ? 1 : 0; };
+  for (const Writer& writer : writers) {
+    for (size_t index = 0; index < kRequestCount; index += 2) {
+      writer.handle->write_identified(make_write('w', {}), count_success);
+      writer.handle->read(kOffsetBytes, kBlockBytes, count_success);
+    }
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return success_count == writers.size() * kRequestCount; }));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, kStallBound);
 }
 
 TEST_F(RepeatedWriteTest, RepetitionWithoutIdentityFailsOnlyForASharedWriter) {
