@@ -5,7 +5,7 @@
  * A client attempts one write until it gives up, and other clients read or write the same block. If
  * a request that began after that moment has missed the write, the write must never enter the log.
  *
- * One write of another client may wait. It then keeps out only the attempts whose count is below
+ * One request of another client may wait. It then keeps out only the attempts whose count is below
  * that of a request which its client has sent meanwhile.
  *
  * A sent message is a variable that stays set, so it arrives after any delay or never. There is no
@@ -24,7 +24,7 @@ bool is_in_log;
 byte client_epoch, client_read_count;
 bool has_given_up;
 
-/* The waiting write. */
+/* The waiting request. */
 bool is_submitted, is_submitted_late;
 byte submit_read_count;
 

@@ -136,8 +136,8 @@ struct ClientRequest {
   Epoch acknowledged_epoch{};
   uint64_t acknowledged_generation = 0;
   DeliveredRange delivered;
-  // For a write, unless 0: at least the ClientReply::read_count in `epoch` of a request that was
-  // sent after this write had been submitted.
+  // Unless 0: the ClientReply::read_count in `epoch` of a request that was
+  // sent after this one had been submitted.
   uint64_t submit_read_count = 0;
 };
 

@@ -8,7 +8,7 @@
 // is refused if a later request overlaps it. Only a client that still waits for the write sends it
 // again. The numbers start at 0 in each epoch, because a request is valid in only one.
 //
-// A write that was submitted before the number n keeps out only the writes with a number below n.
+// A request that was submitted before the number n keeps out only the writes with a number below n.
 // The clients of the others were still waiting then, so either order is right.
 //
 // A refusal holds the later overlapping requests until the write returns, so that a busy client
