@@ -12,6 +12,7 @@ only the commit starts the next one.
 **Cost.** Each swap, rejoin and move begins one append later. The pair serves meanwhile, and all waiting grants share that append.
 
 **Left.** If the log fails between that append and the commit, which is normally a few milliseconds, those volumes still wait for it.
+On four overloaded cores, the original script still stopped one volume in one of two runs.
 The pair would have to resume without knowing whether its commit was logged. `models/old_disk.pml` has both variants, and Spin refutes them:
 
 | variant | counterexample |

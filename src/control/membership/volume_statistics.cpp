@@ -122,7 +122,10 @@ std::vector<VolumeId> VolumeStatistics::record_stalls(const Disk& sender,
         report.is_stalled() ? &StallReports::pair_expiry : &StallReports::client_path_expiry, now);
     if (report.partner_health == Health::kUnreachable && report.detection_time > 0s)
       silent_links_[{sender.id, volume->get_other_member(sender.id)}] = last_stall_expiry_;
-    if (!report.is_stalled()) blocked_volumes.push_back(volume->id);
+    if (!report.is_stalled() && report.client_health == Health::kUnreachable) {
+      extend_stall(*volume, &StallReports::unreachable_primary_expiry, now);
+      blocked_volumes.push_back(volume->id);
+    }
   }
   return blocked_volumes;
 }
@@ -153,6 +156,11 @@ Stall VolumeStatistics::get_stall(const Volume& volume, MonotonicTime now) const
   if (now < entry->second.pair_expiry) return Stall::kPair;
   if (now < entry->second.unreachable_pair_expiry) return Stall::kUnreachablePair;
   return now < entry->second.client_path_expiry ? Stall::kClientPath : Stall::kNone;
+}
+
+bool VolumeStatistics::has_blocked_client(const Volume& volume, MonotonicTime now) const {
+  return get_stall(volume, now) == Stall::kClientPath &&
+         now < stalls_.at(volume.id).unreachable_primary_expiry;
 }
 
 double VolumeStatistics::get_window_seconds(uint32_t disk_index, MonotonicTime now) const {

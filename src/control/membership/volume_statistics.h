@@ -25,7 +25,7 @@ class VolumeStatistics {
 
   void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
   void record_copy_size(DiskId disk, const proto::CopyReport& report, MonotonicTime now);
-  // Returns the volumes for which it has recorded Stall::kClientPath.
+  // Returns the volumes whose reports make has_blocked_client true.
   std::vector<VolumeId> record_stalls(const Disk& sender, const proto::ServerMessage& message,
                                       MonotonicTime now);
   void record_client_stalls(const proto::RouteRequest& request, MonotonicTime now);
@@ -36,6 +36,9 @@ class VolumeStatistics {
 
   // The worst stall of the current configuration that is still reported.
   Stall get_stall(const Volume& volume, MonotonicTime now) const;
+  // The stall is Stall::kClientPath because the primary is unreachable. A client also complains
+  // about its own backlog, which a change of the pair would only lengthen.
+  bool has_blocked_client(const Volume& volume, MonotonicTime now) const;
 
   // Sets used_bytes and traffic, as far as they are known.
   void describe_volume(const Volume& volume, MonotonicTime now,
@@ -90,6 +93,7 @@ class VolumeStatistics {
     Epoch epoch{};
     MonotonicTime pair_expiry = MonotonicTime::min();
     MonotonicTime client_path_expiry = MonotonicTime::min();
+    MonotonicTime unreachable_primary_expiry = MonotonicTime::min();
     MonotonicTime unreachable_pair_expiry = MonotonicTime::min();
   };
 

@@ -39,7 +39,7 @@ class CopyOperations final : public RecoveryContext {
   bool has_session(const Disk& disk) const override { return sessions_.has_session(disk); }
   bool is_volume_busy(VolumeId volume) const override;
   bool has_blocked_client(const Volume& volume) const override {
-    return statistics_.get_stall(volume, context_.runtime.get_time()) == Stall::kClientPath;
+    return statistics_.has_blocked_client(volume, context_.runtime.get_time());
   }
   std::string_view get_preferred_zone(const Volume& volume) const override;
   double get_request_rate(VolumeId volume) const override;
