@@ -52,6 +52,7 @@ A probe excludes the client's own queue, but not that of other clients. So each 
 | A probe counts only if it is as slow as the replies before | A path of 2.2 s that falls to 1.1 s waited 16 to 27 s for the next pause |
 | **A clearly faster probe is followed by another** | 5.9 to 9.4 s |
 | One or two rises still count as a step | The path of 2.5 s waited 16 s instead of 22, but the 16 clients reconfigured 12 times instead of 4 |
+| **Only the fastest replies must be steady** | With real TCP, 100 volumes at 1.1 s had replies of 1.1 to 5.4 s, which counted as a rise, so the probe came after 17 s. The longest request fell from 19 and 22 s to 13 s, in one run. The simulated paths were unchanged, and the 16 clients' busy volumes waited 9.6; 18 s |
 | A new epoch permits bursts again after a loss | 512 KiB at 300 ms took 4.6 s in a simulated failover, but 8.2 s with real TCP. 16 clients with 128 writes each reconfigured 30 times instead of 19 |
 | A bulk window restarts if it is minimal and its replies stay far too late for 0.3 s | 1.0, 1.4 and 2.7 s for the rises without a failover. But 20 clients on 30 MiB/s took their initial queue for the path: the quiet median rose from 6 to 75 ms |
 | The same after 1 s, and only for a request that has waited 2 s | 2.0, 2.3 and 3.5 s, and those clients were unchanged. But six `FairnessTest` runs failed, with a quiet p99 of up to 500 ms. Each restart lengthens the queue that the next one accepts |
@@ -63,6 +64,7 @@ allowed, and then grew slowly for 20 s. Restarting the bulk window left 3 of 100
 
 - A path that becomes longer without a failover, and stays below 1 s. Only a pause of all clients at once tells that from their queue, and the drain does that only every 5 s. More frequent drains were not tried.
 - Linux's BBR keeps a connection's former round trip for 10 s, and sends about 0.8 MB/s meanwhile. So the end-to-end test of the failover gives the new buddy its delay before it connects.
+- That test passed 10 of 10 runs with three clusters on four cores, but failed 8 of 9 with six or more. The cause was not traced, so it is an expected failure.
 - After a failover on links of 200 ms, TCP's slow start takes 2.1 s for the first 256 KiB, over two connections. That also counts as a loss.
 - Minimum rates that exceed a link, `buddy drill overload`, and the wait after a host's overload has ended were not worked on.
 

@@ -42,7 +42,11 @@ void PathDelay::add_sample(const Sample& sample) {
 void PathDelay::extend_late_period(const Sample& sample) {
   LatePeriod& period = *late_period_;
   const Duration change = sample.network_time - period.steady_sample.network_time;
-  if (std::chrono::abs(change) > period.steady_sample.network_time / kSteadyDivisor) {
+  const Duration tolerance = period.steady_sample.network_time / kSteadyDivisor;
+  // A slow reply among faster ones has waited only in its own connection.
+  if (change > tolerance && sample.send_time < period.steady_reply_time) return;
+  period.steady_reply_time = sample.reply_time;
+  if (std::chrono::abs(change) > tolerance) {
     period.steady_sample = sample;
     period.has_risen |= change > 0s;
   }

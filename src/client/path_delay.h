@@ -52,8 +52,9 @@ class PathDelay {
   struct LatePeriod {
     MonotonicTime start_time{};
     bool has_risen = false;  // As the delay of a growing queue does.
-    // The later network times have been close to this one's.
+    // The lowest network time of each later round trip has been close to this one's.
     Sample steady_sample;
+    MonotonicTime steady_reply_time{};  // Of the latest such reply.
     std::optional<Pause> pause;
   };
 

@@ -80,6 +80,14 @@ TEST_F(PathDelayTest, VolumeWithoutALateReplyNeverPauses) {
   EXPECT_FALSE(path_delay.is_paused(earlier_reply_time, now));
 }
 
+TEST_F(PathDelayTest, BacklogOfOneConnectionIsNoRise) {
+  const MonotonicTime send_time = now;
+  run_round_trip(1200ms);
+  path_delay.add_sample({2s, send_time, send_time + 2s});
+  run_round_trip(1200ms);
+  EXPECT_TRUE(is_paused());
+}
+
 TEST_F(PathDelayTest, GradualRiseIsProbedOnlyAtAMinimalWindow) {
   for (const Duration network_time : {1100ms, 1500ms}) run_round_trip(network_time);
   for (int count = 0; count < 10; ++count) {
