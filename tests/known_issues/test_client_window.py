@@ -45,3 +45,23 @@ def test_large_write_fits_the_stall_bound_in_a_failover_on_long_links(create_clu
         outcome = export.write_data(0, b"w" * MIB)
     with check_known_bug():
         assert outcome == "ok"
+
+
+@known_bug("the writer stalls if the processors are saturated too", is_intermittent=True)
+@in_private_namespaces
+def test_failover_to_a_slightly_longer_path_fits_the_stall_bound(create_cluster):
+    cluster, _ = start_partitionable_cluster(create_cluster, "--servers", 3, "--capacity", "1G")
+    volume = cluster.create_volume("disk")
+    servers = cluster.get_processes("server")
+    (spare,) = set(servers) - {volume["primary"], volume["buddy"]}
+    # On an existing connection, the kernel's BBR would keep the former round trip for 10 s.
+    cluster.stop(spare)
+    PacketDelay([servers[spare]["host"]], round_trip_seconds=0.02)
+    cluster.start(spare)
+    cluster.wait_until_healthy()
+    writer = QueuedWriter(cluster.open_export("disk"), 32, 512 * KIB)
+    writer.measure_longest_write(1)
+    cluster.kill(volume["buddy"])
+    longest_seconds = writer.measure_longest_write(12)
+    with check_known_bug():
+        assert longest_seconds <= STALL_BOUND_SECONDS
