@@ -46,6 +46,8 @@ def read_status(admin: AdminClient) -> Document:
         "budget": ("server_bytes_per_second", "rack_bytes_per_second", "zone_bytes_per_second"),
     }.items():
         sample |= {key: status[section][key] for key in keys}
+    for key in ("replacement_count", "renewal_count"):
+        sample[key] = sum(counts[key] for counts in status["control"]["causes"])
     return sample
 
 
