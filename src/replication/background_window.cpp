@@ -11,10 +11,13 @@ namespace {
 constexpr double kInitialBytesPerSecond = 64 * kKiB;
 constexpr double kRequestsPerWindow = 2;
 constexpr double kEfficientWindowBytes = 64 * kKiB;
-// Each request costs both disks an operation, and shorter ones fragment the target's copy. So they
-// have this size even in a smaller window, unless they would occupy a link for kMaxTransferTime.
-constexpr double kEfficientRequestBytes = 32 * kKiB;
-constexpr Duration kMaxTransferTime = 100us;
+// Each request costs both servers as much as a guest's write, and shorter ones fragment the
+// target's copy. So they have this size even in a smaller window, unless they would occupy a link
+// for more than kMaxTransferTime.
+constexpr uint64_t kEfficientRequestBytes = 64 * kKiB;
+constexpr Duration kMaxTransferTime = 200us;
+// If all recent delays are higher by this much, the measured transfer times no longer apply.
+constexpr Duration kMaxPathChange = 10ms;
 // A reply changes the logarithm of the window by one step, and a very late one by up to two.
 constexpr double kStep = 0.1;
 constexpr double kMaxDecreaseSteps = 2;
@@ -41,11 +44,8 @@ uint64_t BackgroundWindow::get_request_bytes() const {
       std::clamp(window_bytes_ * allowed_share_, std::min(window_bytes_, kEfficientWindowBytes),
                  window_bytes_) /
       kRequestsPerWindow;
-  const double timely_bytes =
-      path_bytes_per_second_ * to_seconds(min_round_trip_ + kMaxTransferTime);
-  const double size_bytes =
-      std::max(window_share_bytes, std::min(timely_bytes, kEfficientRequestBytes));
-  return std::max<uint64_t>(static_cast<uint64_t>(size_bytes) / kBlockBytes, 1) * kBlockBytes;
+  const uint64_t size_bytes = std::max(static_cast<uint64_t>(window_share_bytes), efficient_bytes_);
+  return std::max<uint64_t>(size_bytes / kBlockBytes, 1) * kBlockBytes;
 }
 
 Duration BackgroundWindow::get_send_interval() const {
@@ -72,9 +72,7 @@ void BackgroundWindow::record_send(uint64_t size_bytes, MonotonicTime now) {
 void BackgroundWindow::record_round_trip(uint64_t size_bytes, Duration round_trip,
                                          bool has_retransmitted) {
   round_trip = std::max<Duration>(round_trip, 1us);
-  min_round_trip_ = std::min(min_round_trip_, round_trip);
-  path_bytes_per_second_ =
-      std::max(path_bytes_per_second_, static_cast<double>(size_bytes) / to_seconds(round_trip));
+  size_limit_.record_round_trip(size_bytes, round_trip);
   const Duration previous = std::exchange(latest_round_trip_, round_trip);
   if (reply_count_ == 0) return;
   const bool is_loss =
@@ -157,6 +155,10 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
       limits.base_delay > 0s ? limits.base_delay : std::min(initial_mean_delay_, kFloorQueueDelay);
   target_delay_ = std::max(base_delay, path_delay) + limits.allowed_delay;
   allowed_share_ = to_seconds(limits.allowed_delay) / to_seconds(target_delay_);
+  const bool has_standing_queue = std::ranges::min(recent_delays_) > min_delay_ + kMaxPathChange;
+  efficient_bytes_ = has_standing_queue ? 0
+                                        : std::min(size_limit_.get_max_bytes(kMaxTransferTime),
+                                                   kEfficientRequestBytes);
 
   const double round_trip_seconds = to_seconds(std::min(latest_delay_, target_delay_));
   if (reply_count_ == 1) window_bytes_ = kInitialBytesPerSecond * round_trip_seconds;
@@ -177,7 +179,8 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
     window_bytes_ *= std::exp(weight * kStep);
     window_bytes_ += weight * kAdditiveBytesPerSecond * round_trip_seconds;
   }
-  window_bytes_ = std::max(window_bytes_, kMinBytesPerSecond * to_seconds(target_delay_));
+  window_bytes_ = std::max({window_bytes_, kMinBytesPerSecond * to_seconds(target_delay_),
+                            limits.min_request_share * static_cast<double>(efficient_bytes_)});
 }
 
 }  // namespace buddy

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "replication/request_size_limit.h"
 
 namespace buddy {
 
@@ -23,6 +24,8 @@ struct BackgroundLimits {
   bool is_competing = false;
   // Above its floor, it seeks no higher rate than this, unless this is 0.
   uint64_t max_bytes_per_second = 0;
+  // Below its ceiling, it may keep one request in flight for this share of the time.
+  double min_request_share = 0;
   // Unless this is 0, the rate has a ceiling, which starts at this rate and never falls below it.
   uint64_t calm_bytes_per_second = 0;
   // Of the ceiling's logarithm. It is negative while the foreground is too slow.
@@ -53,6 +56,10 @@ class BackgroundWindow {
   // Duration::max() waits for a reply.
   Duration get_send_delay(uint64_t unanswered_bytes, MonotonicTime now);
   void record_send(uint64_t size_bytes, MonotonicTime now);
+  // Of a request without data, which has no other effect on the window.
+  void record_empty_round_trip(Duration round_trip) {
+    size_limit_.record_round_trip(0, round_trip);
+  }
   // The network's part of a reply's delay, which reveals lost packets and the path's rate.
   // `has_retransmitted` covers the time since the previous reply.
   void record_round_trip(uint64_t size_bytes, Duration round_trip, bool has_retransmitted);
@@ -80,9 +87,9 @@ class BackgroundWindow {
   Duration latest_delay_{};
   std::array<Duration, 8> recent_delays_{};
   Duration latest_round_trip_{};
-  Duration min_round_trip_ = 1h;
-  // A lower bound of the path's rate: the most that one request has achieved.
-  double path_bytes_per_second_ = 0;
+  RequestSizeLimit size_limit_;
+  // Requests have at least this size, even in a smaller window.
+  uint64_t efficient_bytes_ = 0;
   Duration min_delay_ = Duration::max();
   // The delay of a path that has become much longer than min_delay_, or 0, and the highest
   // delay that its jitter explains.

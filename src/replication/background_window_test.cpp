@@ -100,14 +100,36 @@ TEST_F(BackgroundWindowTest, StartsLowAndThenFillsTheLinkWithAShortQueue) {
 
 TEST_F(BackgroundWindowTest, SlowStreamSendsLongRequestsOnlyOverAFastLink) {
   limits.max_bytes_per_second = 200 * kKiB;
-  path_delay = 60us;
-  for (const auto& [rate, expected_bytes] : {std::pair{3e6, kBlockBytes}, {1e9, 32 * kKiB}}) {
-    link_bytes_per_second = rate;
-    requests.clear();
-    streams.assign(1, {});
-    run_for(2s);
-    EXPECT_EQ(streams[0].window.get_request_bytes(), expected_bytes);
+  for (const Duration delay : {60us, 1000us}) {
+    for (const auto& [rate, expected_bytes] : {std::pair{3e6, kBlockBytes}, {1e9, 64 * kKiB}}) {
+      link_bytes_per_second = rate;
+      requests.clear();
+      streams.assign(1, {});
+      streams[0].window.record_empty_round_trip(path_delay = delay);
+      run_for(2s);
+      EXPECT_EQ(streams[0].window.get_request_bytes(), expected_bytes);
+    }
   }
+}
+
+TEST_F(BackgroundWindowTest, ReturnsToShortRequestsIfAQueueHadDelayedTheEmptyOne) {
+  limits.max_bytes_per_second = 200 * kKiB;
+  link_bytes_per_second = 3e6;
+  streams[0].window.record_empty_round_trip(10ms);
+  run_for(2s);
+  const int64_t initial_count = request_count;
+  const double sent_bytes = 10 * run_for(10s);
+  EXPECT_LT(sent_bytes / static_cast<double>(request_count - initial_count), 1.2 * kBlockBytes);
+}
+
+TEST_F(BackgroundWindowTest, KeepsItsShareOfARequestInFlightAlthoughAllAreLate) {
+  limits = {.base_delay = 100us, .allowed_delay = 250us, .min_request_share = 0.05};
+  link_bytes_per_second = 1e9;
+  streams[0].window.record_empty_round_trip(path_delay);
+  run_for(1s);
+  jitter = 4ms;
+  run_for(5s);
+  EXPECT_GT(run_for(2s), 0.9 * 0.05 * 64 * kKiB / to_seconds(path_delay + jitter / 2));
 }
 
 TEST_F(BackgroundWindowTest, QueueStaysBoundedWhenTheSpareCapacityFallsTenfold) {

@@ -18,7 +18,7 @@ constexpr Duration kIdleAllowedDelay = 20ms;
 constexpr uint64_t kIdleMinBytesPerSecond = 256 * kKiB;
 // A server's flows together may always keep this share of one block in flight at the usual write
 // latency. That delays no guest, and ends a small fill although another cause has raised all
-// delays.
+// delays. Below their ceilings, they may keep that share of a whole frame in flight.
 constexpr double kMinBlockShare = 0.05;
 constexpr size_t kMaxOpenFills = 4;
 constexpr Duration kReconnectDelay = 500ms;
@@ -111,6 +111,7 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
                has_replay_floor ? context_.baseline.get_replay_floor() : 0);
   const size_t flow_count = std::max<size_t>(context_.leased_flow_count, 1);
   limits.min_bytes_per_second = std::max(lease_.min_bytes_per_second(), server_floor / flow_count);
+  limits.min_request_share = kMinBlockShare / static_cast<double>(flow_count);
   limits.is_competing = lease_.is_rebuild();
   const bool is_idle = reply.is_idle != 0 && context_.statistics.is_idle(runtime_.get_time());
   if (is_idle) {
@@ -158,6 +159,11 @@ void FillFlow::report_progress() {
   if (is_reply_overdue || pacer_.get_rate(now) == 0) close_connection();
 }
 
+// The first frames leave only now, and the handshake is no part of their round trip.
+void FillFlow::handle_ready(Connection& /*connection*/) {
+  for (SentFrame& sent : unanswered_frames_) sent.send_time = runtime_.get_time();
+}
+
 void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   FillReply reply;
   if (frame.type != FrameType::kFillReply || !frame.decode_header(reply) ||
@@ -174,7 +180,12 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   unanswered_bytes_ -= sent.window_bytes;
   unanswered_cost_.forward_bytes -= sent.cost.forward_bytes;
   unanswered_cost_.reverse_bytes -= sent.cost.reverse_bytes;
-  if (!sent.is_open) record_delay(sent, reply);
+  if (sent.is_open) {
+    window_.record_empty_round_trip(runtime_.get_time() - sent.send_time -
+                                    1us * reply.hold_microseconds);
+  } else {
+    record_delay(sent, reply);
+  }
   schedule_advance();
 
   const auto found = fills_.find(sent.key);
@@ -291,8 +302,10 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   if (!fill.source) return true;
   const auto& chunk = fill.source->get_chunk();
   if (!chunk) return true;
-  // The rate has fallen since the chunk was read, and it would now exceed a burst.
-  if (chunk->is_oversized(get_chunk_bytes())) {
+  // The rate has fallen since the chunk was read, and it would now exceed a burst. Or the frames
+  // have grown, and a second read costs less than a further frame.
+  const uint64_t chunk_bytes = get_chunk_bytes();
+  if (chunk->is_oversized(chunk_bytes) || chunk->is_undersized(chunk_bytes)) {
     fill.source->discard_chunk();
     return true;
   }

@@ -84,6 +84,7 @@ class FillFlow : private Connection::Handler {
     SentChunk chunk;  // Unless is_open.
   };
 
+  void handle_ready(Connection& connection) override;
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();

@@ -26,6 +26,10 @@ class FillSource {
       return new_max_data_bytes < max_data_bytes &&
              payload.size() > get_max_payload_bytes(new_max_data_bytes);
     }
+    // Whether reading it again under `new_max_data_bytes` would save a frame.
+    bool is_undersized(uint64_t new_max_data_bytes) const {
+      return header.next_block != kMaxVolumeBlocks && 2 * max_data_bytes < new_max_data_bytes;
+    }
   };
 
   // Returns false if the order is outdated or malformed. Otherwise applies the tail through the
