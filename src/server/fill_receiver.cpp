@@ -13,6 +13,7 @@ namespace {
 
 // Twice a source's largest window.
 constexpr uint64_t kMaxWaitingBytes = 16 * kMiB;
+constexpr uint64_t kMaxHeldResultBytes = kMiB;
 constexpr Duration kSilentSourceTimeout = 1min;
 
 }  // namespace
@@ -25,7 +26,7 @@ class FillReceiver::Source final : private Connection::Handler {
   }
 
   // Durable chunks are still reported after the channel has closed.
-  bool is_finished() const { return !connection_ && replies_.empty(); }
+  bool is_finished() const { return !connection_ && replies_.empty() && results_.empty(); }
 
   void close_connection() {
     connection_.reset();
@@ -60,10 +61,19 @@ class FillReceiver::Source final : private Connection::Handler {
   }
 
   void send_durable_replies() {
+    if (replies_.empty()) return;
     while (!replies_.empty() && replies_.front().position <= store_.get_durable_position()) {
       send_reply(replies_.front());
       replies_.pop_front();
     }
+    if ((replies_.empty() && open_fills_.empty()) || result_bytes_ >= kMaxHeldResultBytes)
+      send_results();
+  }
+
+  void send_results() {
+    for (proto::FillResult& result : std::exchange(results_, {}))
+      owner_.results_.add_result(std::move(result));
+    result_bytes_ = 0;
   }
 
  private:
@@ -185,7 +195,8 @@ class FillReceiver::Source final : private Connection::Handler {
     result.set_number(to_integer(reply.header.number));
     result.set_durable_position(store_.get_durable_position());
     result.set_received_bytes(reply.received_bytes);
-    owner_.results_.add_result(std::move(result));
+    results_.push_back(std::move(result));
+    result_bytes_ += reply.received_bytes;
   }
 
   FillReceiver& owner_;
@@ -195,6 +206,10 @@ class FillReceiver::Source final : private Connection::Handler {
   uint64_t waiting_bytes_ = 0;
   std::deque<Reply> replies_;
   std::map<VolumeId, OpenFill> open_fills_;
+  // The results of small fills wait for the source's other fills, for up to a second. Their volumes
+  // have the same members, so they then share the views and the return of the primary's role.
+  std::vector<proto::FillResult> results_;
+  uint64_t result_bytes_ = 0;
   DiskScheduler::Flow flow_{owner_.host_.get_disk_scheduler(), VolumeId{},
                             DiskScheduler::Direction::kWrite, [this] { advance(); }};
 };
@@ -226,6 +241,7 @@ bool FillReceiver::update_sources() {
   for (Source& source : sources_) {
     source.close_if_silent(host_.get_runtime().get_time());
     source.advance();
+    source.send_results();
   }
   sources_.remove_if([](const Source& source) { return source.is_finished(); });
   return std::exchange(has_received_data_, false);

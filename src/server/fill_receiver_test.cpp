@@ -27,9 +27,9 @@ class FillReceiverTest : public storage::StoreTestBase {
   }
 
   // Returns the block at which the fill resumes.
-  uint64_t open_fill(Epoch number) {
+  uint64_t open_fill(Epoch number, VolumeId volume = kVolume) {
     reply_.reset();
-    channel_->send(FillOpen{kVolume, number, store->get_disk_id()},
+    channel_->send(FillOpen{volume, number, store->get_disk_id()},
                    encode_fill_payload(ranges_, {}));
     wait_until([this] { return reply_.has_value(); });
     EXPECT_EQ(reply_.value().is_refused, 0);
@@ -76,6 +76,13 @@ class FillReceiverTest : public storage::StoreTestBase {
     return control_batch_.checked_copies(0).has_diverged();
   }
 
+  // Returns how many results the controller has got after a while.
+  int count_results() {
+    world.run_for(2 * FillResultBatcher::kInterval);
+    return control_batch_.fill_results_size();
+  }
+  void update_sources() { receiver_->update_sources(); }
+
   proto::ServerCondition condition{};
 
  private:
@@ -111,6 +118,21 @@ TEST_F(FillReceiverTest, RefusedFrameEndsTheFillUntilItIsOpenedAgain) {
   EXPECT_TRUE(send_first_frame());
   EXPECT_TRUE(send_last_frame());
   EXPECT_EQ(open_fill(kNumber), 1);
+}
+
+TEST_F(FillReceiverTest, ResultOfTheLastFillIsSentAtOnce) {
+  open_fill(kNumber);
+  EXPECT_TRUE(send_version(kSnapshot, kMaxVolumeBlocks));
+  EXPECT_EQ(count_results(), 1);
+}
+
+TEST_F(FillReceiverTest, ResultOfASmallFillWaitsForTheOtherFillsUntilTheNextUpdate) {
+  open_fill(kNumber);
+  open_fill(Epoch{6}, VolumeId{to_integer(kVolume) + 1});
+  EXPECT_TRUE(send_version(kSnapshot, kMaxVolumeBlocks));
+  EXPECT_EQ(count_results(), 0);
+  update_sources();
+  EXPECT_EQ(count_results(), 1);
 }
 
 TEST_F(FillReceiverTest, ReleaseAndPrepareBetweenTwoFramesEndTheFill) {

@@ -35,8 +35,8 @@ constexpr Duration kMinAllocationInterval = 20ms;
 constexpr Duration kAllocationIntervalPerFlow = 20us;
 constexpr int kUpdatesPerAllocation = 4;
 // Every allocation changes nearly every rate a little. Passing on changes below kLargeChangeFactor
-// only at this interval bounds them to 1,000 leases per second.
-constexpr Duration kAdjustmentIntervalPerSource = 1ms;
+// only at this interval bounds them to 250 leases per second.
+constexpr Duration kAdjustmentIntervalPerSource = 4ms;
 constexpr uint64_t kLargeChangeFactor = 2;
 // Between checks of all silent flows and ceilings.
 constexpr Duration kSweepInterval = 1s;

@@ -54,7 +54,8 @@ CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
 }
 
 void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessage& message) {
-  for (const proto::FillResult& result : message.fill_results()) handle_fill_result(sender, result);
+  for (const proto::FillResult& result : message.fill_results())
+    planner_->run_in_next_round([this, &sender, result] { handle_fill_result(sender, result); });
   for (const proto::FillReport& report : message.fill_reports()) handle_fill_report(sender, report);
   for (const uint64_t id : message.repair_targets()) {
     const Disk* target = context_.state.disks.find(DiskId{id});

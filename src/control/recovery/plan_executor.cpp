@@ -172,13 +172,13 @@ void PlanExecutor::submit_step(const Volume& volume, VolumeTask& task, const Vol
       volume.id,
       {{plan.source, plan.target}, plan.priority, plan.estimated_bytes, rank, !is_rejoin(plan)});
   if (is_rejoin(plan) && !may_rejoin && task.directive_epoch == Epoch{}) {
-    rejoins_.push(plan.source, volume.id, activity);
+    rejoins_.push(plan.source, plan.candidate, volume.id, activity);
   } else if (is_admitted || is_rejoin(plan)) {
     take_step(volume, task, plan, now);
   }
 }
 
-void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
+bool PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
   const uint64_t end = work_count_ + limit;
   while (work_count_ < end && !retries_.empty() && retries_.begin()->first <= now) {
     advance_volume(retries_.extract(retries_.begin()).value().second, now);
@@ -194,9 +194,10 @@ void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
   }
   while (work_count_ < end && recent_directives_.size() < max_directive_count) {
     const std::optional<VolumeId> volume = rejoins_.pop(now);
-    if (!volume) break;
+    if (!volume) return false;
     advance_volume(*volume, now, /*may_rejoin=*/true);
   }
+  return true;
 }
 
 void PlanExecutor::erase_task(VolumeId volume, MonotonicTime now) {

@@ -64,8 +64,8 @@ class PlanExecutor {
   // unless `may_rejoin` says that its turn has come.
   void advance_volume(VolumeId volume, MonotonicTime now, bool may_rejoin = false);
   // Advances the volumes whose retry is due, admits queued ones, and then starts rejoins,
-  // `limit` in all.
-  void advance_due_volumes(MonotonicTime now, size_t limit);
+  // `limit` in all. Returns whether a limit may have left some.
+  bool advance_due_volumes(MonotonicTime now, size_t limit);
 
   // Null unless the volume's running fill has this number.
   RunningFill* find_fill(VolumeId volume, Epoch number);

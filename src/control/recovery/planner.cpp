@@ -13,8 +13,13 @@ namespace {
 
 constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kIdleTickInterval = 100ms;
+// With more replays than this, and nothing more urgent, the ticks are rounds at this interval. The
+// steps of a round share their log records and messages, which cost far more than the steps.
+constexpr size_t kMinRoundReplayCount = 32;
+constexpr Duration kRoundInterval = 100ms;
 // Planning a volume takes a few microseconds, so these bound a tick to a few milliseconds.
 constexpr size_t kVolumesPerTick = 250;
+constexpr size_t kVolumesPerRound = 1000;
 constexpr size_t kSweptTasksPerTick = 20;
 // The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
@@ -128,6 +133,11 @@ class Planner final : public RecoveryPlanner {
     if (volume != nullptr) sizes_.record_report(*volume, disk, report);
   }
 
+  void run_in_next_round(std::function<void()> task) override {
+    if (!has_rounds_) return task();
+    round_tasks_.push_back(std::move(task));
+  }
+
   bool is_disrupted() const override { return disks_.is_disrupted(); }
 
   uint64_t estimate_missing_bytes(const Volume& volume, DiskId target) const override {
@@ -202,6 +212,7 @@ class Planner final : public RecoveryPlanner {
   }
 
   void run_tick() {
+    for (const std::function<void()>& task : std::exchange(round_tasks_, {})) task();
     const MonotonicTime now = get_time();
     const size_t urgent_fill_count = queue_.count_more_urgent(FillPriority::kFullCopy);
     disks_.update(now, urgent_fill_count);
@@ -212,7 +223,7 @@ class Planner final : public RecoveryPlanner {
       expand_changed_disks();
     }
     sweep_tasks(now);
-    executor_.advance_due_volumes(now, kVolumesPerTick);
+    const bool has_due_volumes = executor_.advance_due_volumes(now, get_volume_limit());
     queue_.publish_demands();
     expire_export_demands(now);
     if (schedule_.is_update_due(now)) schedule_.update(now, executor_.estimate_rejoin_time());
@@ -220,12 +231,18 @@ class Planner final : public RecoveryPlanner {
     allocator_.update_leases(now);
     usage_.update_rates(now);
 
-    is_busy_ = !changed_disks_.empty() || !changed_volumes_.empty() ||
-               !changed_admitted_volumes_.empty() || !allocator_.is_idle() ||
+    const bool has_backlog = has_due_volumes || !changed_disks_.empty() ||
+                             !changed_volumes_.empty() || !changed_admitted_volumes_.empty();
+    has_rounds_ = queue_.count_more_urgent(FillPriority::kReplay) == 0 &&
+                  queue_.count_more_urgent(FillPriority::kFullCopy) > kMinRoundReplayCount;
+    is_busy_ = has_backlog || has_rounds_ || !allocator_.is_idle() ||
                queue_.get_waiting_count() > 0 || rebalancer_.has_queued_swaps() ||
                executor_.get_waiting_count(WaitReason::kNoSpace) > 0;
-    timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
+    const Duration busy_interval = has_rounds_ && !has_backlog ? kRoundInterval : kBusyTickInterval;
+    timer_->start(is_busy_ ? busy_interval : kIdleTickInterval);
   }
+
+  size_t get_volume_limit() const { return has_rounds_ ? kVolumesPerRound : kVolumesPerTick; }
 
   void expire_export_demands(MonotonicTime now) {
     std::erase_if(export_expiries_, [&](const auto& entry) {
@@ -240,7 +257,7 @@ class Planner final : public RecoveryPlanner {
   }
 
   void plan_volumes(UniqueQueue<VolumeId>& volumes, MonotonicTime now) {
-    const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
+    const uint64_t end = executor_.get_work_count() + get_volume_limit();
     while (executor_.get_work_count() < end && !volumes.empty()) {
       const VolumeId volume = volumes.pop();
       if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
@@ -296,6 +313,8 @@ class Planner final : public RecoveryPlanner {
   MonotonicTime next_sweep_time_;
   MonotonicTime next_stall_check_time_;
   bool is_busy_ = false;
+  bool has_rounds_ = false;
+  std::vector<std::function<void()>> round_tasks_;
   std::unique_ptr<Timer> timer_;
 };
 

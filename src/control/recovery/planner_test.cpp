@@ -757,6 +757,14 @@ TEST_F(PlannerTest, ReplayComesFromThePrimaryIfTheFormerBuddyFails) {
   finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
 }
 
+TEST_F(PlannerTest, SmallReplayComesFromThePrimary) {
+  replace_buddy();
+  set_reachable(kB, true);
+  run_for(6s);
+  commit_directive(kA, kB, 910);
+  finish_fill(kA, kB, {900, 910}, FillPriority::kReplay);
+}
+
 TEST_F(PlannerTest, TimeToHealFollowsTheMeasuredRate) {
   replace_buddy();
   lose_disk(kB);
@@ -815,20 +823,51 @@ TEST_F(PlannerTest, TimeToHealIsAtMostTheDeadlineWhileTheFlowKeepsItsSchedule) {
   EXPECT_NEAR(estimate_after(300), 2800, 30);
 }
 
-TEST_F(PlannerTest, BusiestVolumesRejoinFirstAndOneAtATime) {
-  for (const double rate : {10, 3000, 100}) {
-    Volume& volume = add_volume(kA, kB);
+TEST_F(PlannerTest, BusiestVolumesRejoinFirstAndOnePairAtATime) {
+  const DiskId last_buddy{8};
+  for (const auto& [buddy, rate] : {std::pair{kE, 10}, {kE, 3000}, {last_buddy, 100}}) {
+    Volume& volume = add_volume(kA, buddy);
+    set_reachable(buddy, false);
     reconfigure(volume, kA, kC, 900);
     request_rates[volume.id] = rate;
   }
   replace_buddy();
-  set_reachable(kB, true);
-  for (const uint64_t id : {3, 4, 2, 1}) {
-    ASSERT_TRUE(world.run_until([&] { return !directives.empty(); }, 10s));
-    ASSERT_EQ(directives.size(), 1U);
-    EXPECT_EQ(directives.begin()->first, VolumeId{id});
-    reconfigure(state.volumes[directives.begin()->first], kA, kB, 1500);
+  for (const DiskId disk : {kB, kE, last_buddy}) {
+    statuses[disk].loss_times.resize(1);
+    set_reachable(disk, true);
   }
+  for (const auto& expected_ids : {std::vector<uint64_t>{2, 3}, {4}, {1}}) {
+    ASSERT_TRUE(world.run_until([&] { return !directives.empty(); }, 10s));
+    std::vector<uint64_t> ids;
+    for (const auto& [id, directive] : std::exchange(directives, {})) {
+      ids.push_back(to_integer(id));
+      reconfigure(state.volumes[id], kA, directive.candidate, 1500);
+    }
+    EXPECT_EQ(ids, expected_ids);
+  }
+}
+
+TEST_F(PlannerTest, ManyReplaysProceedInRoundsUnlessAFillIsMoreUrgent) {
+  const auto measure_task_delay = [this] {
+    const MonotonicTime start_time = host.get_time();
+    bool has_run = false;
+    planner->run_in_next_round([&has_run] { has_run = true; });
+    EXPECT_TRUE(world.run_until([&has_run] { return has_run; }, 1s));
+    return host.get_time() - start_time;
+  };
+  for (int index = 0; index < 40; ++index) reconfigure(add_volume(kA, kE), kA, kD, 900);
+  set_reachable(kE, false);
+  replace_buddy();
+  EXPECT_EQ(measure_task_delay(), 0s);
+  set_reachable(kE, true);
+  run_for(2s);
+  measure_task_delay();
+  EXPECT_EQ(measure_task_delay(), 100ms);
+
+  lose_disk(kC);
+  reconfigure(volume_, kA, kD, 1000);
+  run_for();
+  EXPECT_EQ(measure_task_delay(), 0s);
 }
 
 TEST_F(PlannerTest, FormerPrimaryResumesItsRoleAsSoonAsItsReplayEnds) {

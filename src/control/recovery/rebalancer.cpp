@@ -12,7 +12,7 @@ constexpr Duration kUpdateInterval = 250ms;
 constexpr size_t kVolumesPerUpdate = 500;
 // Each swap pauses its volume for one reconfiguration.
 constexpr size_t kMaxSwapsPerUpdate = 25;
-constexpr size_t kMaxRestorationsPerCall = 40;
+constexpr size_t kMaxRestorationsPerCall = 128;
 // Each costs a search of all disks.
 constexpr size_t kMaxExaminedRebuilds = 8;
 constexpr size_t kMaxExaminedTargets = 64;
@@ -36,7 +36,7 @@ Rebalancer::Rebalancer(RecoveryContext& context, const AvailabilityTracker& disk
 
 void Rebalancer::restore_primary(const Volume& volume) {
   if (!should_restore_primary(volume)) return;
-  swaps_.push(volume.primary, volume.id,
+  swaps_.push(volume.primary, volume.buddy, volume.id,
               static_cast<uint64_t>(context_.get_request_rate(volume.id)));
 }
 

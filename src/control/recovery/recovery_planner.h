@@ -10,6 +10,7 @@
 // slices. The core is then busy resuming service, so a planner keeps each event handler O(1) and
 // each timer callback to a few milliseconds.
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -163,6 +164,10 @@ class RecoveryPlanner {
   virtual void clear_import_demand(DiskId primary) = 0;
   // For copies that have a record.
   virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
+
+  // Runs `task` at once, unless the planner is working in rounds. What `task` logs and sends then
+  // shares the record and the messages of the next round.
+  virtual void run_in_next_round(std::function<void()> task) = 0;
 
   // See AvailabilityTracker::is_disrupted.
   virtual bool is_disrupted() const = 0;

@@ -178,7 +178,8 @@ class VolumePlanner {
   // Fills the start of `gap`. Members come first, because a retained copy also sends blocks that
   // have been overwritten since. But the former temporary buddy comes first for a replay: it has
   // just lost this volume's load, which the primary still carries. For the same reason, a member
-  // that is a suspect comes last.
+  // that is a suspect comes last. A small replay costs mostly messages, so it comes from the
+  // primary, and shares its flow with the other volumes of that pair.
   VolumePlan plan_fill(DiskId target, const SequenceRanges& gap, FillPriority priority) const {
     const SequenceRange first_range = gap.get_ranges().front();
     boost::container::small_vector<std::pair<DiskId, SequenceRange>, 4> sources;
@@ -189,10 +190,13 @@ class VolumePlanner {
       sources.emplace_back(copy.disk, overlap.get_ranges().front());
     }
     if (sources.empty()) return make_wait(WaitReason::kMissingData);
+    const uint64_t estimated_bytes = sizes_.estimate_missing_bytes(volume_, target);
+    const bool is_large_replay =
+        priority == FillPriority::kReplay && !is_small_fill(estimated_bytes);
     std::ranges::sort(sources, std::greater(), [&](const auto& source) {
-      const bool is_former_buddy =
-          priority == FillPriority::kReplay && !volume_.is_member(source.first) &&
-          !has_base_data(*volume_.find_copy(source.first)) && get_disk(source.first).accepts_copies;
+      const bool is_former_buddy = is_large_replay && !volume_.is_member(source.first) &&
+                                   !has_base_data(*volume_.find_copy(source.first)) &&
+                                   get_disk(source.first).accepts_copies;
       const bool is_member = volume_.is_member(source.first);
       return std::tuple(source.second.through, is_former_buddy,
                         !is_member || !get_disk(source.first).is_suspect, is_member,
@@ -205,7 +209,7 @@ class VolumePlanner {
             .range = range,
             .priority = priority,
             .is_full_copy = range.after == 0 || !volume_.is_member(target),
-            .estimated_bytes = sizes_.estimate_missing_bytes(volume_, target)};
+            .estimated_bytes = estimated_bytes};
   }
 
   VolumePlan plan_step(PlanStep step, DiskId source, DiskId target, FillPriority priority) const {

@@ -80,7 +80,8 @@ TEST_F(SharedDiskTest, RestartWith500CopiesCausesNoElectionAndKeepsP99) {
     ASSERT_LT(count, 6);
     EXPECT_LE(measure_p99(), 5ms);
   }
-  EXPECT_GE(cluster->get_fill_bytes(), 490 * kChangedBlocks * kBlockBytes);
+  // A replay omits block 0 if measure_p99 has overwritten it since the rejoin.
+  EXPECT_GE(cluster->get_fill_bytes(), 490 * (kChangedBlocks - 1) * kBlockBytes);
   EXPECT_EQ(cluster->get_state().term, term);
   for (const auto& [id, epoch] : unaffected_epochs) EXPECT_EQ(cluster->get_volume(id).epoch, epoch);
 }
