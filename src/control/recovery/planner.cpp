@@ -13,8 +13,9 @@ namespace {
 
 constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kIdleTickInterval = 100ms;
-// With more replays than this, and nothing more urgent, the ticks are rounds at this interval. The
-// steps of a round share their log records and messages, which cost far more than the steps.
+// With more replays than this, and nothing more urgent, the ticks are rounds at this interval,
+// until the primaries are back. The steps of a round share their log records and messages, which
+// cost far more than the steps.
 constexpr size_t kMinRoundReplayCount = 32;
 constexpr Duration kRoundInterval = 100ms;
 // Planning a volume takes a few microseconds, so these bound a tick to a few milliseconds.
@@ -234,7 +235,8 @@ class Planner final : public RecoveryPlanner {
     const bool has_backlog = has_due_volumes || !changed_disks_.empty() ||
                              !changed_volumes_.empty() || !changed_admitted_volumes_.empty();
     has_rounds_ = queue_.count_more_urgent(FillPriority::kReplay) == 0 &&
-                  queue_.count_more_urgent(FillPriority::kFullCopy) > kMinRoundReplayCount;
+                  (queue_.count_more_urgent(FillPriority::kFullCopy) > kMinRoundReplayCount ||
+                   (has_rounds_ && rebalancer_.has_queued_swaps()));
     is_busy_ = has_backlog || has_rounds_ || !allocator_.is_idle() ||
                queue_.get_waiting_count() > 0 || rebalancer_.has_queued_swaps() ||
                executor_.get_waiting_count(WaitReason::kNoSpace) > 0;
