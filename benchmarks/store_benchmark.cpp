@@ -23,6 +23,8 @@ namespace {
 constexpr VolumeId kMainVolume{1};
 constexpr VolumeId kProbeVolume{2};
 constexpr uint64_t kCopyCount = 150;
+// About the size of a copy's view and attachment table in a server.
+constexpr size_t kCopyRecordBytes = 300;
 
 struct Workload {
   std::string name;
@@ -62,7 +64,7 @@ double get_milliseconds(const LatencyHistogram& histogram, double quantile) {
 class Benchmark {
  public:
   Benchmark(EventLoop& loop, StoreOptions options, uint64_t volume_bytes,
-            bool is_data_sparse = false)
+            bool is_data_sparse = false, uint64_t copy_count = kCopyCount)
       : loop_(loop),
         options_(std::move(options)),
         volume_blocks_(volume_bytes / kBlockBytes),
@@ -72,7 +74,8 @@ class Benchmark {
     std::ranges::generate(pattern_.span(), [this] { return static_cast<std::byte>(random_()); });
     std::memcpy(pattern_.data() + kMiB, pattern_.data(), kMiB);
     open_store();
-    for (uint64_t volume = 1; volume <= kCopyCount + 1; ++volume) {
+    for (uint64_t volume = 1; volume <= copy_count + 1; ++volume) {
+      store_->set_copy_record(VolumeId{volume}, std::string(kCopyRecordBytes, 'r'));
       store_->record_promise(VolumeId{volume}, Epoch{1}, {});
     }
   }
@@ -134,7 +137,7 @@ class Benchmark {
     std::fflush(stdout);
   }
 
-  // Runs only the probe, over kCopyCount copies.
+  // Runs only the probe.
   void run_lone_writes(const Probe& probe, Duration duration) {
     probe_ = probe;
     workload_ = {.queue_depth = 0};
@@ -202,7 +205,8 @@ class Benchmark {
     for (uint64_t index = 0; index < probe.volume_count; ++index) {
       const VolumeId volume{to_integer(kProbeVolume) + index};
       for (uint64_t block = 0; block < std::min<uint64_t>(probe.block_count, 256); block += 64) {
-        append_write(volume, block, 64, loop_.get_time());
+        append_write(volume, block, std::min<uint64_t>(probe.block_count - block, 64),
+                     loop_.get_time());
       }
       loop_.run();
     }
@@ -385,9 +389,9 @@ void run_dense_index(EventLoop& loop, const StoreOptions& options, uint64_t volu
 
 // The first period lets the file grow to its steady size.
 void run_lone_writes(EventLoop& loop, const StoreOptions& options, uint64_t volume_bytes,
-                     double rate, Duration duration) {
-  Benchmark benchmark(loop, options, kMiB);
-  const Probe probe{from_seconds(1 / rate), kCopyCount, volume_bytes / kBlockBytes};
+                     uint64_t copy_count, double rate, Duration duration) {
+  Benchmark benchmark(loop, options, kMiB, /*is_data_sparse=*/false, copy_count);
+  const Probe probe{from_seconds(1 / rate), copy_count, volume_bytes / kBlockBytes};
   benchmark.prefill_probe_volumes(probe);
   for (int period = 0; period < 2; ++period) benchmark.run_lone_writes(probe, duration);
 }
@@ -397,20 +401,23 @@ void run_lone_writes(EventLoop& loop, const StoreOptions& options, uint64_t volu
 
 int main(int argc, char** argv) {
   using namespace buddy;
-  StoreOptions options{.capacity_bytes = 4 * kTiB};
+  StoreOptions options{.capacity_bytes = 4 * kTiB, .max_tail_reserve_bytes = 64 * kMiB};
   uint64_t volume_bytes = 2 * kGiB;
   double seconds = 10;
   double lone_write_rate = 0;
+  uint64_t copy_count = kCopyCount;
   CLI::App app("Measures the storage engine on a real disk.");
   app.add_option("--path", options.path, "A file to create and delete")
       ->required()
       ->check(CLI::NonexistentPath);
   app.add_option("--volume-size", volume_bytes)
       ->transform(CLI::AsSizeValue(false))
-      ->check(CLI::Range(256 * kKiB, kMaxVolumeBytes));
+      ->check(CLI::Range(kBlockBytes, kMaxVolumeBytes));
   app.add_option("--seconds", seconds, "The duration of each workload");
   app.add_option("--lone-writes", lone_write_rate,
-                 "Only write 4 KiB this many times a second, over 150 volumes")
+                 "Only write 4 KiB this many times a second, over all copies")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--copies", copy_count, "The number of copies for --lone-writes")
       ->check(CLI::PositiveNumber);
   bool is_index_dense = false;
   app.add_flag("--dense-index", is_index_dense,
@@ -422,7 +429,8 @@ int main(int argc, char** argv) {
   if (is_index_dense) {
     run_dense_index(**loop, options, std::bit_floor(volume_bytes), from_seconds(seconds));
   } else if (lone_write_rate > 0) {
-    run_lone_writes(**loop, options, volume_bytes, lone_write_rate, from_seconds(seconds));
+    run_lone_writes(**loop, options, volume_bytes, copy_count, lone_write_rate,
+                    from_seconds(seconds));
   } else {
     run_workloads(**loop, options, divide_rounding_up(volume_bytes, kMiB) * kMiB,
                   from_seconds(seconds));
