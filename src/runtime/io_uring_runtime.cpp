@@ -24,6 +24,9 @@ namespace {
 
 // Zero-delay timers that start each other run in one iteration, up to this depth.
 constexpr int kMaxImmediateRounds = 4;
+// Bounds the delay of an iteration's timers and sends. Linux 6.13 and later collect about 20
+// completions per round.
+constexpr int kMaxCompletionRounds = 5;
 // After a gap between iterations of kMinGap, timers wait until the backlog of completions is
 // handled, but at most kMaxTimerHold. So a process that was paused reads its peers' heartbeats
 // before its failure timers expire.
@@ -67,7 +70,7 @@ class IoUringLoop final : public EventLoop {
   void run() override {
     do {
       wait_for_completions();
-      context_.ring->handle_completions();
+      handle_completions();
       run_timers();
     } while (!is_stop_requested_.load() || !is_stop_requested_.exchange(false));
     context_.ring->submit();
@@ -217,6 +220,18 @@ class IoUringLoop final : public EventLoop {
     }
     ring.submit();
     return true;
+  }
+
+  // A thread is often preempted as it leaves the kernel, by a process that it has just woken. What
+  // has arrived meanwhile would otherwise wait for the next sends, and so for the next preemption.
+  void handle_completions() {
+    Ring& ring = *context_.ring;
+    for (int round = 1;; ++round) {
+      const bool is_behind = !context_.polling_deadline && ring.has_uncollected_completions();
+      ring.handle_completions();
+      if (!is_behind || round == kMaxCompletionRounds) return;
+      ring.submit();
+    }
   }
 
   void run_timers() {

@@ -223,6 +223,31 @@ TEST_F(EventLoopTest, ReadsAllSocketsBeforeTimersAfterAPause) {
   EXPECT_EQ(silent_count, 0U);
 }
 
+TEST_F(EventLoopTest, ReadsABacklogOfSocketsInOneIteration) {
+  constexpr size_t kClientCount = 30;  // More than one system call collects.
+  const std::string address = "unix:" + get_path("test.sock");
+  listen(address);
+  std::deque<Endpoint> clients;
+  while (clients.size() < kClientCount) clients.emplace_back(loop_->connect(address));
+  const auto send_to_all = [&] {
+    for (const Endpoint& client : clients) client.stream->send(make_pattern(1, 1));
+  };
+  const auto have_all_received = [&](size_t size_bytes) {
+    const auto has_received = [&](auto& peer) { return peer.received.size() == size_bytes; };
+    return std::ranges::count_if(accepted_, has_received) == kClientCount;
+  };
+  send_to_all();
+  ASSERT_TRUE(run_until([&] { return have_all_received(1); }));
+
+  send_to_all();
+  // The first iteration sends.
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    loop_->stop();
+    loop_->run();
+  }
+  EXPECT_TRUE(have_all_received(2));
+}
+
 TEST_F(EventLoopTest, SendsNothingAfterTheSendDeadline) {
   listen(address_);
   const Endpoint client(loop_->connect(address_));

@@ -192,10 +192,12 @@ bool Ring::has_queued_requests() const {
          (read_thread_ != nullptr && read_thread_->has_queued_requests());
 }
 
+bool Ring::has_uncollected_completions() const {
+  return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
+}
+
 bool Ring::has_pending_completions() const {
-  return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) !=
-             0 ||
-         io_uring_cq_ready(&ring_) != 0 ||
+  return has_uncollected_completions() || io_uring_cq_ready(&ring_) != 0 ||
          (read_thread_ != nullptr && read_thread_->count_completions() != 0);
 }
 

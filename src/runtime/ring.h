@@ -83,8 +83,10 @@ class Ring {
   // Calls the handlers of the collected completions.
   void handle_completions();
 
-  // These two make no system call.
+  // These three make no system call.
   bool has_queued_requests() const;
+  // Whether `submit` would collect any.
+  bool has_uncollected_completions() const;
   bool has_pending_completions() const;
 
   // A receive buffer outside the pool, for use within one handler.
