@@ -32,14 +32,12 @@ struct Endpoint {
         {.on_data =
              [this](ByteSpan data) { received.insert(received.end(), data.begin(), data.end()); },
          .on_drained = [this] { ++drained_count; },
-         .on_closed = [this](const Error& reason) { error = reason; },
-         .may_defer_drained = [this] { return may_defer_drained; }});
+         .on_closed = [this](const Error& reason) { error = reason; }});
   }
 
   std::unique_ptr<Stream> stream;
   std::vector<std::byte> received;
   int drained_count = 0;
-  bool may_defer_drained = false;
   std::optional<Error> error;
 };
 
@@ -182,12 +180,11 @@ TEST_F(EventLoopTest, PausedReceiverAppliesBackPressure) {
   EXPECT_TRUE(run_until([&] { return accepted_[0].received.size() == 64 * kMiB; }));
 }
 
-TEST_F(EventLoopTest, SmallSendsWithDeferredDrainSurviveAFullSocket) {
+TEST_F(EventLoopTest, SmallSendsSurviveAFullSocket) {
   for (const std::string& address : {address_, "unix:" + get_path("test.sock")}) {
     listen(address);
     accepted_.clear();
     Endpoint client(loop_->connect(address));
-    client.may_defer_drained = true;
     ASSERT_TRUE(run_until([&] { return !accepted_.empty(); }));
     accepted_[0].stream->set_receive_paused(true);
     std::vector<std::byte> expected;

@@ -109,22 +109,6 @@ void Ring::start_receiving(RingOperation& operation, std::shared_ptr<void> owner
   });
 }
 
-// The send always completes during its submission, so the wait asks for one more completion. The
-// linked request supplies that one only if the send fails or is short, which cancels it.
-void Ring::start_nonblocking_send(RingOperation& operation, std::shared_ptr<void> owner, int socket,
-                                  const msghdr& message) {
-  reserve_entries(2);
-  start(operation, std::move(owner), [&](io_uring_sqe* entry) {
-    io_uring_prep_sendmsg(entry, socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT | MSG_WAITALL);
-    entry->flags |= IOSQE_IO_LINK;
-  });
-  io_uring_sqe* entry = get_entry();
-  io_uring_prep_nop(entry);
-  io_uring_sqe_set_data(entry, nullptr);
-  entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
-  ++nonblocking_send_count_;
-}
-
 void Ring::cancel(RingOperation& operation) {
   if (!operation.is_in_flight()) return;
   io_uring_sqe* entry = get_entry();
@@ -134,7 +118,6 @@ void Ring::cancel(RingOperation& operation) {
 
 void Ring::submit() {
   if (read_thread_ != nullptr) read_thread_->submit();
-  nonblocking_send_count_ = 0;
   check_enter_result(io_uring_submit_and_get_events(&ring_));
 }
 
@@ -148,8 +131,7 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
   // io_uring_submit_and_wait_timeout, which cannot pass kEnterNoIoWait in liburing 2.3.
   ring_.sq.sqe_head = ring_.sq.sqe_tail;
   io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-  const unsigned completion_count = 1 + std::exchange(nonblocking_send_count_, 0);
-  check_enter_result(io_uring_enter2(ring_.ring_fd, io_uring_sq_ready(&ring_), completion_count,
+  check_enter_result(io_uring_enter2(ring_.ring_fd, io_uring_sq_ready(&ring_), /*min_complete=*/1,
                                      flags, reinterpret_cast<sigset_t*>(&arguments),
                                      sizeof(arguments)));
 }
@@ -205,15 +187,8 @@ std::span<std::byte> Ring::get_spare_buffer() const {
   return get_buffer(kBufferCount);
 }
 
-void Ring::reserve_entries(unsigned count) {
-  while (io_uring_sq_space_left(&ring_) < count) {
-    nonblocking_send_count_ = 0;
-    check_enter_result(io_uring_submit(&ring_));
-  }
-}
-
 io_uring_sqe* Ring::get_entry() {
-  reserve_entries(1);
+  while (io_uring_sq_space_left(&ring_) == 0) check_enter_result(io_uring_submit(&ring_));
   return io_uring_get_sqe(&ring_);
 }
 

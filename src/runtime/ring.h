@@ -69,10 +69,6 @@ class Ring {
   // ENOBUFS if the pool is exhausted.
   void start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket,
                        bool is_multishot);
-  // Sends what the socket accepts at once; the error is EAGAIN if that is nothing. The completion
-  // of a whole message does not end submit_and_wait.
-  void start_nonblocking_send(RingOperation& operation, std::shared_ptr<void> owner, int socket,
-                              const msghdr& message);
   // The handler still gets a last completion. Does nothing unless the operation is in flight.
   void cancel(RingOperation& operation);
 
@@ -95,7 +91,6 @@ class Ring {
  private:
   Ring();
 
-  void reserve_entries(unsigned count);
   io_uring_sqe* get_entry();
   io_uring_sqe* get_read_entry();
   void measure_read_rate();
@@ -109,7 +104,6 @@ class Ring {
   Buffer buffer_ring_;
   Buffer buffer_memory_;
   size_t in_flight_count_ = 0;
-  unsigned nonblocking_send_count_ = 0;  // Since the last submission.
   bool is_closing_ = false;
 
   // Of the current sample of the read rate.

@@ -286,18 +286,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return {.result = static_cast<int>(size), .received = buffer.first(size)};
   }
 
-  // A polling loop would save nothing, and the additional request delays its disk I/O.
-  bool may_defer_send_completion() const {
-    return !has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
-           !context_.polling_deadline && handlers_.may_defer_drained &&
-           handlers_.may_defer_drained();
-  }
-
   // Lets the next send carry the acknowledgement of the reply to this one, which saves a packet.
   void renew_delayed_acknowledgements(MonotonicTime now) {
     const Duration gap = now - std::exchange(last_send_time_, now);
     if (gap >= kMinRenewalGap && gap <= kMaxRenewalGap)
       set_socket_option(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
+  }
+
+  // The send then precedes the iteration's disk requests, and leaves no completion to handle. A
+  // polling loop saves no wake-up by that, and its lone read would wait for the send.
+  bool should_bypass_ring() const {
+    return !has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
+           !context_.polling_deadline;
   }
 
   void start_sending() {
@@ -310,9 +310,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     renew_delayed_acknowledgements(now);
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    if (vectors.size() < IOV_MAX && may_defer_send_completion()) {
-      return context_.ring->start_nonblocking_send(send_, shared_from_this(), socket_.get(),
-                                                   message_);
+    if (should_bypass_ring()) {
+      const auto self = shared_from_this();  // on_drained may destroy the stream.
+      const ssize_t size = sendmsg(socket_.get(), &message_, MSG_NOSIGNAL | MSG_DONTWAIT);
+      return finish_sending(size < 0 ? -errno : static_cast<int>(size));
     }
     context_.ring->start(send_, shared_from_this(), [&](io_uring_sqe* entry) {
       io_uring_prep_sendmsg(entry, socket_.get(), &message_, MSG_NOSIGNAL);
