@@ -8,12 +8,16 @@
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "daemon/loop_thread.h"
+#include "daemon/prefaulted_heap.h"
 #include "daemon/space_monitor.h"
 #include "runtime/file_extents.h"
 #include "server/server.h"
 
 namespace buddy {
 namespace {
+
+// Address space only. A loop wakes with a cold TLB, and each request touches dozens of objects.
+constexpr size_t kHugePageHeapBytes = kGiB;
 
 // A Server and its loop. The methods are for the main thread, where the callbacks also run.
 class ServerLoop {
@@ -103,6 +107,7 @@ void unshare_stores(const std::stop_token& stop, const std::vector<ServerOptions
 }  // namespace
 
 Result<> run_server(const ServerConfig& config) {
+  reserve_huge_page_heap(kHugePageHeapBytes);
   auto main_loop = create_daemon_loop(config);
   RETURN_IF_ERROR(main_loop);
   auto loop_options = prepare_server_loops(config);
