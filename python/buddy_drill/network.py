@@ -64,6 +64,8 @@ def format_shaping_command(interface: str, rate: str, queue_delay: str) -> str:
 def create_router() -> None:
     run_program(["mount", "-t", "tmpfs", "drill", NAMESPACE_DIRECTORY.parent])
     settings = {"ip_forward": 1, "conf/all/rp_filter": 0, "conf/default/rp_filter": 0}
+    # Otherwise it would look up a socket and a route back to the source for each forwarded packet.
+    settings |= {"ip_early_demux": 0, "conf/all/accept_local": 1}
     for name, value in settings.items():
         Path("/proc/sys/net/ipv4", name).write_text(str(value))
     run_batch(["ip"], ["link set dev lo up", f"address add {ROUTER_ADDRESS}/32 dev lo"])
@@ -111,6 +113,9 @@ def shape_links(links: LinksTable, server_hosts: list[str]) -> None:
                 for host in server_hosts
             ],
         )
+    # The first rule makes every route lookup slower.
+    if not (links.jitter_ms or links.zone or links.rack):
+        return
     run_batch(
         ["ip"],
         ["rule add priority 1 iif lo lookup main", f"rule add priority {RACK_PRIORITY} nop"],
