@@ -7,8 +7,17 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN
 install(PROGRAMS systemd/buddy-mount-generator DESTINATION lib/systemd/system-generators)
 install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)
 install(FILES prometheus/alerts.yml topology.toml DESTINATION share/buddy)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+# The manual and the targets of its links, at the same relative paths as in the source tree.
+foreach(directory docs examples include journal models scenarios)
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/${directory} TYPE DOC COMPONENT manual
+          USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+endforeach()
+foreach(path README.md CHANGELOG.md packaging/prometheus/alerts.yml packaging/topology.toml
+             src/rpc/admin.proto src/rpc/client_messages.h)
+  cmake_path(GET path PARENT_PATH directory)
+  install(FILES ${PROJECT_SOURCE_DIR}/${path} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${directory}
+          COMPONENT manual)
+endforeach()
 set(driver_directory ${PROJECT_SOURCE_DIR}/integrations/openstack/buddy_openstack)
 install(DIRECTORY ${driver_directory} DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)

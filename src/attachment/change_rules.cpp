@@ -97,8 +97,8 @@ class ChangeRules {
           std::ranges::none_of(request.absent_processes(), is_token_process) &&
           !is_bug_seeded("token_ignores_its_process")) {
         return refuse(
-            "is used as {1} by a process that still runs; read it as {0}+ro, or run "
-            "`buddy volume attach {0} --name NAME --replace {2}`",
+            "is used as {1} by a process that still runs; run `buddy volume attach {0} --name "
+            "NAME` with --read-only to read it, or with --replace {2}",
             describe_attachment(*entry), entry->name());
       }
     }
@@ -573,8 +573,8 @@ class ChangeRules {
   Result<Entry*> add_entry(Entry::Kind kind, Entry::Role role) {
     if (table_.attachments_size() == kMaxAttachmentCount) {
       return refuse(
-          "has the maximum of {1} attachments; read it as {0}+ro, or remove some with "
-          "`buddy volume detach`, and fenced ones with `buddy volume unlock`",
+          "has the maximum of {1} attachments; read it as {0}+ro at a gateway with self-attach, "
+          "or remove some with `buddy volume detach`, and fenced ones with `buddy volume unlock`",
           kMaxAttachmentCount);
     }
     Entry& entry = *table_.add_attachments();

@@ -38,7 +38,12 @@ class AttachmentCommand : public AdminCommand {
 class AttachCommand : public AttachmentCommand {
   void declare_options(OptionList& options) override {
     AttachmentCommand::declare_options(options);
-    add_name_option(options, "--name", name_, "The attachment's name, such as that of the VM")
+    const auto parse_name = [](const std::string& text) {
+      return validate_attachment_name(text).map([&] { return text; });
+    };
+    options
+        .add_parsed("--name", name_, "The attachment's name, such as that of the VM", "NAME",
+                    parse_name, std::identity())
         .set_required();
     add_name_option(options, "--gateway", gateway_,
                     "The gateway that serves it, if there are several");
@@ -57,7 +62,7 @@ class AttachCommand : public AttachmentCommand {
   }
 
   Result<> check_arguments() const override {
-    if (transport_ == "nbd" || transport_ == "vhost-user") return validate_attachment_name(name_);
+    if (transport_ == "nbd" || transport_ == "vhost-user") return {};
     return make_error(ErrorCode::kInvalidArgument, "--transport {:?}: expected nbd or vhost-user",
                       transport_);
   }

@@ -228,8 +228,9 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   table.read_path("state_directory", options.state_directory);
   table.read("direct_clients", options.direct_clients);
   for (const auto& [key, replacement] : kRemovedGatewayKeys) {
+    if (!table.contains(key)) continue;
     table.ignore({key});
-    if (table.contains(key)) table.reject(key, fmt::format("has been removed: {}", replacement));
+    table.reject(key, fmt::format("has been removed: {}", replacement));
   }
   auto connection_count = static_cast<uint32_t>(options.max_connection_count);
   table.read_count("max_connections", connection_count, 1, 1'000'000);

@@ -25,7 +25,6 @@ install(TARGETS buddy_public EXPORT Buddy)
 install(EXPORT Buddy FILE BuddyConfig.cmake NAMESPACE Buddy:: DESTINATION ${package_directory})
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/BuddyConfigVersion.cmake DESTINATION ${package_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/buddy TYPE INCLUDE)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC USE_SOURCE_PERMISSIONS)
 
 # Keeps the examples compiling and in the compilation database.
 add_library(Buddy::client ALIAS buddy_public)

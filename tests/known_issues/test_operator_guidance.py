@@ -2,16 +2,14 @@
 
 import json
 import re
-import shlex
 import shutil
 import subprocess
 
-from api_client import Api
 from control_plane import destroy_control_plane, restore_control_plane
 from deployments import Deployment
-from gateways import Gateway
-from harness import MIB, REPOSITORY, run_buddy, wait_until
+from harness import MIB, run_buddy, wait_until
 from known_bugs import check_known_bug, known_bug
+from test_advice import wait_for_second_gateway
 from test_vhost_user import create_gateway_without_self_attach
 
 
@@ -36,18 +34,6 @@ def test_volume_show_omits_the_backups_snapshots_of_an_unconfirmed_volume(create
         assert "obsolete" not in output, output
 
 
-@known_bug("`allow-handover` needs a writer since 0.4.0, and the changelog omits that")
-def test_allow_handover_without_a_writer_succeeds_or_is_in_the_changelog(create_cluster):
-    cluster = create_cluster("--servers", 2)
-    cluster.create_volume("disk")
-    result = cluster.run("volume", "allow-handover", "disk", check=False)
-    assert result.returncode == 0 or "no writer" in result.stderr, result.stderr
-    changelog = (REPOSITORY / "CHANGELOG.md").read_text()
-    with check_known_bug():
-        assert result.returncode == 0 or re.search(r"allow-handover.*(no|without a) writer",
-                                                   changelog), result.stderr
-
-
 @known_bug("`buddy init` assigns the ports by position in `cells`, and takes that for a rename")
 def test_init_accepts_a_removed_cell_that_is_deleted_from_a_controller(scratch_directory):
     def generate_files(header, cells):
@@ -67,61 +53,6 @@ def test_init_accepts_a_removed_cell_that_is_deleted_from_a_controller(scratch_d
     result = generate_files("removed_cells = [1]", [2])
     with check_known_bug():
         assert "renam" not in result.stderr, result.stderr
-
-
-@known_bug("the parser lists every key that it looks for, including the removed ones")
-def test_unknown_gateway_key_is_refused_without_offering_removed_keys(scratch_directory):
-    deployment = Deployment(scratch_directory)
-    deployment.topology["gateway"][0]["misspelled"] = True
-    error = deployment.generate_files(check=False).stderr
-    assert "unknown key" in error, error
-    with check_known_bug():
-        assert "force_attach" not in error, error
-
-
-@known_bug("the leader's message is written for the command line")
-def test_api_attach_without_a_gateway_names_no_command_line_option(create_cluster):
-    cluster = create_cluster("--servers", 2)
-    api = Api(cluster)
-    volume = api.create_volume("disk")
-    with Gateway(cluster):
-        wait_for_second_gateway(cluster)
-        response = api.send("PUT", "/volumes/disk/attachments/vm1", {"volume_id": volume["id"]})
-    assert response.code == "invalid_argument", response
-    with check_known_bug():
-        assert "--gateway" not in json.dumps(response.body), response.body
-
-
-def wait_for_second_gateway(cluster):
-    wait_until(lambda: "Gateways: 2 of 2 up" in " ".join(cluster.run("status").stdout.split()),
-               "the second gateway has registered")
-
-
-@known_bug("the example lacks `--gateway`")
-def test_attach_in_the_manuals_restore_example_works_with_two_gateways(create_cluster):
-    manual = (REPOSITORY / "docs/snapshots.md").read_text()
-    (arguments,) = re.findall(r"\$\(buddy (volume attach restored [^)]*)\)", manual)
-    arguments = re.sub(r"--gateway \S+", "--gateway second", arguments)
-    cluster = create_cluster("--servers", 2)
-    cluster.create_volume("restored")
-    with Gateway(cluster):
-        wait_for_second_gateway(cluster)
-        result = cluster.run(*shlex.split(arguments), check=False)
-    with check_known_bug():
-        assert result.returncode == 0, result.stderr
-
-
-@known_bug("the manual links to source files, which the package does not install beside it")
-def test_installed_manual_has_no_dead_links():
-    """packaging/CMakeLists.txt installs `installed_paths` into one directory."""
-    installed_paths = [REPOSITORY / name for name in ("docs", "README.md", "CHANGELOG.md")]
-    dead_links = [
-        f"{page.name}: {target}"
-        for page in [*installed_paths[0].glob("*.md"), *installed_paths[1:]]
-        for target in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
-        if not any(map((page.parent / target).resolve().is_relative_to, installed_paths))]
-    with check_known_bug():
-        assert dead_links == []
 
 
 @known_bug("nothing compares the file systems of a host's servers")

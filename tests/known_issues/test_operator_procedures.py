@@ -5,8 +5,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from background_commands import start_command
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from deployments import Deployment
@@ -115,11 +113,3 @@ def test_restore_keeps_the_labels_of_a_later_volume(create_cluster, scratch_dire
     volume = cluster.get_volume("disk")
     with check_known_bug():
         assert volume["labels"] == labels
-
-
-@known_bug("the first check of the name describes another rule")
-@pytest.mark.shared_cluster
-def test_invalid_attachment_name_is_refused_with_the_rule_that_applies(cluster, disk):
-    error = cluster.run_failing("volume", "attach", "disk", "--name", "vm 2")
-    with check_known_bug():
-        assert "64" in error, error
