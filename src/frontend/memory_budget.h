@@ -75,7 +75,6 @@ class MemoryBudget {
   // An account of a cell other than the root has the same effect.
   void limit_each_cell() { totals_.has_several_cells = true; }
   uint64_t get_used_bytes() const { return used_bytes_; }
-  bool has_waiting_accounts() const { return !waiting_accounts_.empty(); }
 
  private:
   void notify_waiting_accounts();

@@ -37,8 +37,7 @@ class StreamChannel final : public Channel {
         {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
          .on_drained = [this] { send_queued_frames(); },
          .on_closed = [this](const Error& error) { close(error); },
-         .get_destination = [this] { return shared_->decoder.get_missing_payload(); },
-         .may_defer_drained = [this] { return queued_bytes_ == 0; }});
+         .get_destination = [this] { return shared_->decoder.get_missing_payload(); }});
   }
 
   void send_hello() {

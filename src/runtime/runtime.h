@@ -91,9 +91,6 @@ class Stream {
     // Optional, and called only after on_data. Returns the memory to which the next bytes would be
     // copied, or an empty buffer. The stream may receive into it, and pass that range to on_data.
     std::function<Buffer()> get_destination;
-    // Optional, and called before the loop blocks. If it returns true, on_drained may wait for the
-    // loop's next event, which saves a system call.
-    std::function<bool()> may_defer_drained;
   };
 
   virtual ~Stream() = default;

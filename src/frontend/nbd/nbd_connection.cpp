@@ -11,9 +11,7 @@ NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> st
            .on_drained = [this] { handle_drained(); },
            .on_closed = [this] { handle_close(); },
            .get_destination =
-               [this] { return transmission_ ? transmission_->get_missing_payload() : Buffer(); },
-           .may_defer_drained =
-               [this] { return transmission_ && !context_.memory.has_waiting_accounts(); }}),
+               [this] { return transmission_ ? transmission_->get_missing_payload() : Buffer(); }}),
       handshake_(socket_, context),
       handshake_timer_(context.runtime.create_timer(
           [this] { socket_.close_with_error("the handshake timed out"); })),

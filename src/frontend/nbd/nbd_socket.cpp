@@ -10,12 +10,10 @@ NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, const std::vector<std::stri
                      Handlers handlers)
     : stream_(std::move(stream)), handlers_(std::move(handlers)), direct_clients_(direct_clients) {
   stream_->tolerate_paused_peer();
-  stream_->set_handlers(
-      {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
-       .on_drained = [this] { handle_drained(); },
-       .on_closed = [this](const Error&) { close(); },
-       .get_destination = [this] { return get_destination(); },
-       .may_defer_drained = [this] { return !is_closing_ && handlers_.may_defer_drained(); }});
+  stream_->set_handlers({.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
+                         .on_drained = [this] { handle_drained(); },
+                         .on_closed = [this](const Error&) { close(); },
+                         .get_destination = [this] { return get_destination(); }});
 }
 
 void NbdSocket::send(Buffer buffer) {

@@ -21,9 +21,8 @@ class NbdSocket final : public CommandConnection {
     std::function<void()> on_drained;
     // Runs once, also inside close(). Unconsumed input has been discarded.
     std::function<void()> on_closed;
-    // Both as in Stream::Handlers.
+    // As in Stream::Handlers.
     std::function<Buffer()> get_destination;
-    std::function<bool()> may_defer_drained;
   };
 
   // `direct_clients` outlives the socket.
