@@ -20,10 +20,10 @@ constexpr int kBacklog = 65535;
 }  // namespace
 
 // The state of a listener, which the request in flight keeps alive after the listener is destroyed.
-class Acceptor : public std::enable_shared_from_this<Acceptor> {
+class SocketAcceptor : public std::enable_shared_from_this<SocketAcceptor> {
  public:
-  Acceptor(LoopContext& context, std::string address, FileDescriptor socket,
-           Runtime::AcceptHandler on_accept)
+  SocketAcceptor(LoopContext& context, std::string address, FileDescriptor socket,
+                 Runtime::AcceptHandler on_accept)
       : context_(context),
         address_(std::move(address)),
         socket_(std::move(socket)),
@@ -81,13 +81,14 @@ namespace {
 
 class SocketListener final : public Listener {
  public:
-  explicit SocketListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {
+  explicit SocketListener(std::shared_ptr<SocketAcceptor> acceptor)
+      : acceptor_(std::move(acceptor)) {
     acceptor_->start_accepting();
   }
   ~SocketListener() override { acceptor_->close(); }
 
  private:
-  std::shared_ptr<Acceptor> acceptor_;
+  std::shared_ptr<SocketAcceptor> acceptor_;
 };
 
 void remove_stale_socket(const std::string& path, const SocketAddress& address) {
@@ -160,7 +161,7 @@ Result<std::unique_ptr<Listener>> ListenerTable::create_listener(LoopContext& co
       inherited ? std::move(inherited.mapped()) : bind_socket(*context.ring, address);
   RETURN_IF_ERROR(socket);
   const auto acceptor =
-      std::make_shared<Acceptor>(context, address, std::move(*socket), std::move(on_accept));
+      std::make_shared<SocketAcceptor>(context, address, std::move(*socket), std::move(on_accept));
   std::erase_if(acceptors_, [](const auto& entry) { return entry.second.expired(); });
   acceptors_.emplace(key, acceptor);
   return std::make_unique<SocketListener>(acceptor);
@@ -169,7 +170,7 @@ Result<std::unique_ptr<Listener>> ListenerTable::create_listener(LoopContext& co
 Result<ListenerSockets> ListenerTable::duplicate_sockets() const {
   ListenerSockets sockets;
   for (const auto& [key, entry] : acceptors_) {
-    const std::shared_ptr<Acceptor> acceptor = entry.lock();
+    const std::shared_ptr<SocketAcceptor> acceptor = entry.lock();
     if (acceptor == nullptr || acceptor->is_closed()) continue;
     sockets[key] = FileDescriptor(fcntl(acceptor->get_socket(), F_DUPFD_CLOEXEC, 0));
     if (!sockets[key].is_open()) return make_file_error("duplicate the socket of", key);
@@ -179,7 +180,7 @@ Result<ListenerSockets> ListenerTable::duplicate_sockets() const {
 
 void ListenerTable::release_sockets() {
   for (const auto& [key, entry] : std::exchange(acceptors_, {})) {
-    if (const std::shared_ptr<Acceptor> acceptor = entry.lock()) acceptor->release_socket();
+    if (const std::shared_ptr<SocketAcceptor> acceptor = entry.lock()) acceptor->release_socket();
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace buddy {
 
-class Acceptor;
+class SocketAcceptor;
 
 // The listeners of one event loop.
 class ListenerTable {
@@ -25,7 +25,7 @@ class ListenerTable {
   void inherit_sockets(ListenerSockets sockets) { inherited_sockets_ = std::move(sockets); }
 
  private:
-  std::multimap<std::string, std::weak_ptr<Acceptor>> acceptors_;  // By get_listener_key.
+  std::multimap<std::string, std::weak_ptr<SocketAcceptor>> acceptors_;  // By get_listener_key.
   ListenerSockets inherited_sockets_;
 };
 
