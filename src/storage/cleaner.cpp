@@ -132,8 +132,11 @@ double Cleaner::get_write_pressure(uint64_t log_blocks, const CheckpointProgress
   if (!is_pass_running_) return 0;
   const double fraction =
       std::min((finished_work_ + slice_work_ * progress.get_fraction()) / total_work_, 1.0);
+  // A pass of a few segments would otherwise delay writes after a few dozen blocks.
+  const uint64_t tolerated_blocks = is_short_of_space() ? 1 : geometry_.get_segment_blocks();
   return (log_blocks - start_log_blocks_) /
-         (1 + admitted_blocks_ * (kInitialWriteShare + (1 - kInitialWriteShare) * fraction));
+         (tolerated_blocks +
+          admitted_blocks_ * (kInitialWriteShare + (1 - kInitialWriteShare) * fraction));
 }
 
 uint64_t Cleaner::get_defragmentation_blocks() const {

@@ -83,16 +83,12 @@ File::Callback Device::track_operation(Completion& completion, uint64_t size_byt
   completion.times = times;
   completion.size_bytes = size_bytes;
   completion.queue_depth = queue_depth_ += compute_queue_depth(size_bytes);
+  completion.background_depth = background_depth_;
   return [this, &completion](const Result<>& result) {
     queue_depth_ -= compute_queue_depth(completion.size_bytes);
-    if (completion.times != nullptr) {
-      const Duration latency = runtime_.get_time() - *completion.start_time;
-      ++completion.times->count;
-      completion.times->size_bytes += completion.size_bytes;
-      completion.times->latency += latency;
-      completion.times->service_time += latency / static_cast<int64_t>(completion.queue_depth);
-    }
-    if (!result) completion.latency = runtime_.get_time() - *completion.start_time;
+    const Duration latency = runtime_.get_time() - *completion.start_time;
+    record_latency(completion, latency);
+    if (!result) completion.latency = latency;
     (completion.is_bad_block_retry ? retry_start_times_ : start_times_)
         .erase(completion.start_time);
     completion.lacks_space = !result && result.error().code == ErrorCode::kNoSpace;
@@ -106,15 +102,27 @@ File::Callback Device::track_operation(Completion& completion, uint64_t size_byt
   };
 }
 
+void Device::record_latency(const Completion& completion, Duration latency) {
+  if (completion.is_background)
+    background_limit_.record_background_latency(completion.background_depth, latency);
+  if (completion.times == nullptr) return;
+  if (completion.background_depth == 0)
+    background_limit_.record_unloaded_latency(completion.size_bytes, latency);
+  ++completion.times->count;
+  completion.times->size_bytes += completion.size_bytes;
+  completion.times->latency += latency;
+  completion.times->service_time += latency / static_cast<int64_t>(completion.queue_depth);
+}
+
 Task<> Device::begin_background_operation(uint64_t size_bytes) {
-  if (background_depth_ >= max_background_depth_ || background_finished_.has_waiters())
+  if (!can_start_background_operation() || background_finished_.has_waiters())
     co_await background_finished_.wait();
   background_depth_ += divide_rounding_up(size_bytes, kBytesPerDepth);
 }
 
 void Device::end_background_operation(uint64_t size_bytes) {
   background_depth_ -= divide_rounding_up(size_bytes, kBytesPerDepth);
-  while (background_depth_ < max_background_depth_ && background_finished_.has_waiters())
+  while (can_start_background_operation() && background_finished_.has_waiters())
     background_finished_.notify_one();
 }
 
@@ -137,7 +145,7 @@ Task<std::vector<Location>> Device::read(Location location, Buffer destination,
   }
   const bool is_background = priority == IoPriority::kBackground;
   if (is_background) co_await begin_background_operation(destination.size());
-  Completion completion{.location = location};
+  Completion completion{.location = location, .is_background = is_background};
   start_read(completion, destination);
   co_await completion;
   std::vector<Location> unreadable;
@@ -332,7 +340,8 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
     if (!is_durable) co_await begin_background_operation(size_bytes);
     Completion completion{.operation_name = "write",
                           .location = location,
-                          .may_lack_space = are_write_retries_enabled_};
+                          .may_lack_space = are_write_retries_enabled_,
+                          .is_background = !is_durable};
     file_->write(location * kBlockBytes, buffers, is_durable,
                  track_operation(completion, size_bytes,
                                  is_durable ? &counters_.times.durable_writes : nullptr));

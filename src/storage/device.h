@@ -5,6 +5,7 @@
 #include <set>
 
 #include "runtime/runtime.h"
+#include "storage/background_limit.h"
 #include "storage/device_times.h"
 #include "storage/format.h"
 #include "storage/task.h"
@@ -13,7 +14,6 @@ namespace buddy::storage {
 
 enum class IoPriority { kForeground, kBackground };
 
-inline constexpr uint64_t kMaxBackgroundDepth = 48;
 // Like two batches of the log with their intent records.
 inline constexpr uint64_t kMaxTestDepth = 4;
 
@@ -56,7 +56,7 @@ class Device {
   Task<bool> allocate(Location location, uint64_t block_count);
   Task<> deallocate(Location location, uint64_t block_count);
 
-  // Bounds the background operations in flight. A long one counts as several.
+  // Bounds the background operations in flight, as does BackgroundLimit.
   void set_background_depth(uint64_t depth) { max_background_depth_ = depth; }
   // Lets the event loop run other work once the callers have processed a few thousand records.
   Task<> yield_periodically(uint64_t record_count);
@@ -87,6 +87,7 @@ class Device {
     bool may_lack_space = false;
     bool may_fail = false;
     bool lacks_space = false;
+    bool is_background = false;
     // Its latency says nothing about the device, so get_oldest_io_age() ignores it.
     bool is_bad_block_retry = false;
     Result<> result;
@@ -94,7 +95,8 @@ class Device {
     Duration latency{};  // Only if it has failed.
     OperationTimes* times = nullptr;
     uint64_t size_bytes = 0;
-    uint64_t queue_depth = 0;  // At its start, including itself.
+    uint64_t queue_depth = 0;       // At its start, including itself.
+    uint64_t background_depth = 0;  // The same.
     std::coroutine_handle<> task;
   };
 
@@ -111,6 +113,10 @@ class Device {
   // Adds the operation to `times`, unless that is null.
   File::Callback track_operation(Completion& completion, uint64_t size_bytes = 0,
                                  OperationTimes* times = nullptr);
+  void record_latency(const Completion& completion, Duration latency);
+  bool can_start_background_operation() const {
+    return background_depth_ < std::min(max_background_depth_, background_limit_.get_depth());
+  }
   Task<> begin_background_operation(uint64_t size_bytes);
   void end_background_operation(uint64_t size_bytes);
   void start_read(Completion& completion, Buffer destination);
@@ -140,6 +146,7 @@ class Device {
   uint64_t test_depth_ = 0;
   uint64_t max_background_depth_ = kMaxBackgroundDepth;
   uint64_t background_depth_ = 0;
+  BackgroundLimit background_limit_;
   Condition background_finished_;
   uint64_t unyielded_record_count_ = 0;
   Condition yield_finished_;

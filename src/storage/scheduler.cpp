@@ -15,7 +15,6 @@ constexpr uint64_t kMaxIdleReads = 16;
 // A busy store defragments in steps of this size, with a pause after each.
 constexpr uint64_t kDefragmentationStepBlocks = 32 * kMiB / kBlockBytes;
 constexpr Duration kDefragmentationPause = 1500ms;
-constexpr uint64_t kMinBackgroundDepth = 2;
 constexpr Duration kPacingInterval = 500us;
 // The share of a checkpoint's allowance of writes that is admitted at its start, and by its end.
 constexpr double kInitialWriteShare = 0.25;

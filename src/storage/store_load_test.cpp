@@ -160,6 +160,22 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
   EXPECT_LT(get_metric("reads_total") - read_count, moved_count / 4);
 }
 
+// The writes take 60% of a device that serves one operation at a time.
+TEST_F(StoreLoadTest, CleaningFormsNoQueueInBusyDevice) {
+  constexpr uint64_t kBytesPerSecond = 16 * kMiB;
+  fill_store(8 * kTiB, 64.0 * kMiB / (7.2 * kTiB));
+  world.run_for(5s);
+  get_disk().set_conditions({.operations_per_second = 1000, .bytes_per_second = kBytesPerSecond});
+  Duration longest{};
+  for (uint64_t count = 0; count < get_block_count(); ++count) {
+    write_random_block();
+    world.run_for(3300us);
+    longest = std::max(longest, store->get_oldest_io_age());
+  }
+  EXPECT_GT(get_metric("cleaner_moved_bytes_total"), 16 * kMiB);
+  EXPECT_LT(to_seconds(longest) * kBytesPerSecond, 512 * kKiB);
+}
+
 TEST_F(StoreLoadTest, BatchesOverlapOnlyIfDeviceHasNoQueue) {
   format_store(64 * kGiB);
   store->record_promise(kVolume, Epoch{1}, {});
