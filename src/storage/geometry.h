@@ -60,9 +60,11 @@ class Geometry {
     index_blocks_ = block_count;
     shard_count_ = shard_count;
   }
-  // The checkpoint reserve's extra segment of pages covers a small manifest.
-  void set_manifest_blocks(uint64_t block_count) {
-    manifest_blocks_ = block_count > segment_blocks_ / 2 ? block_count : 0;
+  void set_manifest_blocks(uint64_t block_count) { manifest_blocks_ = omit_if_small(block_count); }
+  // What even a short checkpoint or a small pass may rewrite: the manifest, and a page per shard.
+  uint64_t get_checkpoint_overhead_blocks() const {
+    return manifest_blocks_ +
+           omit_if_small(std::min(index_blocks_, kMetadataCopies * shard_count_));
   }
   // The cleaner runs below this much free space, which must admit the largest mutation.
   uint64_t get_low_free_blocks() const {
@@ -156,6 +158,12 @@ class Geometry {
                                            capacity_blocks_ / 8, max_tail_reserve_blocks_});
     return divide_rounding_up(block_count, segment_blocks_) * segment_blocks_;
   }
+  // What a checkpoint and the pass after it free, and continued writes soon need again. The log,
+  // the pages and the moved blocks each round it up to segments.
+  uint64_t get_cycle_blocks(uint64_t live_blocks) const {
+    return get_steady_checkpoint_blocks(live_blocks) + get_pass_blocks(live_blocks) +
+           get_checkpoint_overhead_blocks() + 2 * get_floor_blocks();
+  }
   // Above this size the file returns free segments to the file system.
   uint64_t get_footprint_limit_blocks(uint64_t live_blocks) const {
     return live_blocks + get_garbage_limit_blocks(live_blocks) + get_pass_blocks(live_blocks) +
@@ -176,6 +184,10 @@ class Geometry {
   static constexpr uint64_t kMinBlocksPerShard = 8;
 
   uint64_t get_floor_blocks() const { return 2 * segment_blocks_; }
+  // The reserves and limits include get_floor_blocks(), which covers a few pages.
+  uint64_t omit_if_small(uint64_t block_count) const {
+    return block_count > segment_blocks_ / 2 ? block_count : 0;
+  }
   uint64_t get_steady_checkpoint_blocks(uint64_t live_blocks) const {
     return std::clamp(
         std::max(live_blocks / kLiveBlocksPerLogBlock, shard_count_ * kMinBlocksPerShard),

@@ -120,6 +120,7 @@ SegmentIndex SegmentPool::take_segment(SegmentSet& ready) {
 }
 
 SegmentIndex SegmentPool::take_log_segment() {
+  is_log_growing_ = true;
   return take_segment(written_.empty() ? allocated_ : written_);
 }
 
@@ -140,6 +141,7 @@ void SegmentPool::release_segment(SegmentIndex segment) {
 void SegmentPool::update_limits(uint64_t live_blocks) {
   checkpoint_reserve_blocks_ = geometry_.get_checkpoint_reserve_blocks();
   pool_blocks_ = geometry_.get_pool_blocks(live_blocks);
+  cycle_blocks_ = geometry_.get_cycle_blocks(live_blocks);
   footprint_limit_blocks_ = geometry_.get_footprint_limit_blocks(live_blocks);
   start_maintenance();
 }
@@ -161,6 +163,7 @@ void SegmentPool::raise_demand(uint64_t block_count) {
 
 void SegmentPool::clear_demand() {
   demand_blocks_ = awaited_blocks_ = 0;
+  is_log_growing_ = false;
   start_maintenance();
 }
 
@@ -211,8 +214,10 @@ uint64_t SegmentPool::get_missing_count() const {
 
 uint64_t SegmentPool::get_excess_count() const {
   const uint64_t footprint_count = get_footprint_blocks() / geometry_.get_segment_blocks();
+  const uint64_t retained_count =
+      is_log_growing_ ? cycle_blocks_ / geometry_.get_segment_blocks() : 0;
   const uint64_t limit_count = std::max(footprint_limit_blocks_ / geometry_.get_segment_blocks(),
-                                        used_count_ + get_target_count());
+                                        used_count_ + get_target_count() + retained_count);
   return footprint_count - std::min(footprint_count, limit_count);
 }
 

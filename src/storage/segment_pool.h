@@ -137,6 +137,10 @@ class SegmentPool {
   uint64_t allocated_tail_blocks_ = 0;
   uint64_t full_footprint_blocks_ = 0;  // As of the latest failed allocation.
   uint64_t footprint_limit_blocks_ = 0;
+  // Until clear_demand, a growing log keeps this much beyond the target. Deallocating it would only
+  // cause an allocation, and both lock the file. See journal/decisions/store-cycle-costs.md.
+  uint64_t cycle_blocks_ = 0;
+  bool is_log_growing_ = false;
   // Both are beyond the reserves: the target for a high write rate, and what a caller has waited
   // for.
   uint64_t demand_blocks_ = 0;

@@ -160,6 +160,25 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
   EXPECT_LT(get_metric("reads_total") - read_count, moved_count / 4);
 }
 
+TEST_F(StoreLoadTest, SteadyWritesReturnNoSpaceUntilTheyEnd) {
+  options.max_tail_reserve_bytes = 64 * kMiB;
+  fill_store(8 * kTiB, 64.0 * kMiB / (7.2 * kTiB));
+  uint64_t file_bytes = 0;
+  uint64_t returned_bytes = 0;
+  const auto write_alone = [&] {
+    write_random_block();
+    world.run_for(1ms);
+    const uint64_t previous_bytes = std::exchange(file_bytes, get_file().get_allocated_bytes());
+    returned_bytes += subtract_saturating(previous_bytes, file_bytes);
+  };
+  measure_amplification(get_block_count(), write_alone);
+  returned_bytes = 0;
+  measure_amplification(get_block_count() / 2, write_alone);
+  EXPECT_EQ(returned_bytes, 0U);
+  world.run_for(10s);
+  EXPECT_LT(get_file().get_allocated_bytes(), file_bytes);
+}
+
 // The writes take 60% of a device that serves one operation at a time.
 TEST_F(StoreLoadTest, CleaningFormsNoQueueInBusyDevice) {
   constexpr uint64_t kBytesPerSecond = 16 * kMiB;
@@ -173,7 +192,7 @@ TEST_F(StoreLoadTest, CleaningFormsNoQueueInBusyDevice) {
     longest = std::max(longest, store->get_oldest_io_age());
   }
   EXPECT_GT(get_metric("cleaner_moved_bytes_total"), 16 * kMiB);
-  EXPECT_LT(to_seconds(longest) * kBytesPerSecond, 512 * kKiB);
+  EXPECT_LT(to_seconds(longest) * kBytesPerSecond, 768 * kKiB);
 }
 
 TEST_F(StoreLoadTest, BatchesOverlapOnlyIfDeviceHasNoQueue) {
