@@ -44,7 +44,7 @@ struct VolumeRequest {
   BufferList pieces;
 
   // Later writes of the same range, which finish with this one. `data` and `identity` are those of
-  // the last. Each has the identity that it has replaced, and with a digest also the data.
+  // the last.
   std::list<VolumeRequest> merged_writes;
 
   // Earlier unfinished requests that conflict with this one.

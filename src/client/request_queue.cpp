@@ -13,9 +13,11 @@ constexpr size_t kExtendedAdmissionCount = 16 * kMaxRequestsInFlight;
 // `earlier` is the last request that conflicts with `later`, whose timeout becomes that of
 // `earlier`.
 bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
-  // A record covers the earlier writes of its own stream, and a repetition may be skipped.
+  // A record covers the earlier writes of its own stream, and a repetition may be skipped or
+  // refused.
   return earlier.blocker_count > 0 && earlier.user == later.user &&
-         earlier.identity.stream == later.identity.stream && earlier.identity.is_repeated == 0 &&
+         earlier.identity.stream == later.identity.stream &&
+         earlier.identity.digest == later.identity.digest && earlier.identity.is_repeated == 0 &&
          later.identity.is_repeated == 0 && earlier.operation == Operation::kWrite &&
          later.operation == Operation::kWrite && earlier.offset_bytes == later.offset_bytes &&
          earlier.length_bytes == later.length_bytes &&
@@ -51,17 +53,6 @@ void RequestQueue::remove(RequestList::iterator request, RequestList& destinatio
   admit_waiting_requests();
 }
 
-void RequestQueue::remove_last_merged_write(RequestList::iterator request,
-                                            RequestList& destination) {
-  const auto last = std::prev(request->merged_writes.end());
-  request->data = std::exchange(last->data, {});
-  request->identity = last->identity;
-  request->split_bytes = request->unfinished_part_count = 0;
-  destination.splice(destination.end(), request->merged_writes, last);
-  std::erase(ready_, request);
-  insert_ready_request(request);
-}
-
 void RequestQueue::remove_waiting_requests(const SessionUser* user, RequestList& destination) {
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto request = next++;
@@ -81,13 +72,9 @@ void RequestQueue::record_read_count(VolumeRequest& answered, const ClientReply&
 void RequestQueue::remove_blocker(RequestList::iterator blocked) {
   if (--blocked->blocker_count > 0) return;
   --blocked_count_;
-  insert_ready_request(blocked);
-}
-
-// A request that has waited does not wait again behind newer ones.
-void RequestQueue::insert_ready_request(RequestList::iterator request) {
+  // A request that has waited for an overlap does not wait again behind newer ones.
   const auto get_deadline = [](RequestList::iterator entry) { return entry->deadline; };
-  ready_.insert(std::ranges::lower_bound(ready_, request->deadline, {}, get_deadline), request);
+  ready_.insert(std::ranges::lower_bound(ready_, blocked->deadline, {}, get_deadline), blocked);
 }
 
 void RequestQueue::set_extended_admission(bool is_extended) {
@@ -120,10 +107,8 @@ void RequestQueue::admit_request(RequestList::iterator request) {
       last_blocker = &*earlier.request;
   }
   if (last_blocker != nullptr && can_merge(*last_blocker, *request)) {
-    std::swap(last_blocker->data, request->data);
-    std::swap(last_blocker->identity, request->identity);
-    // Only a write with a digest can be refused without the earlier ones.
-    if (last_blocker->identity.digest == 0) request->data = {};
+    last_blocker->data = std::exchange(request->data, {});
+    last_blocker->identity = request->identity;
     last_blocker->submit_number = request->submit_number;
     last_blocker->submit_read_count = 0;
     last_blocker->merged_writes.splice(last_blocker->merged_writes.end(), waiting_, request);

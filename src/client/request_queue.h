@@ -20,9 +20,6 @@ class RequestQueue {
   // Moves `request`, which has been admitted, and the writes that were merged into it, to the end
   // of `destination`.
   void remove(RequestList::iterator request, RequestList& destination);
-  // Moves the last write that was merged into `request`, which has no parts left. `request` becomes
-  // ready again, with the data of the previous write.
-  void remove_last_merged_write(RequestList::iterator request, RequestList& destination);
   // Moves those requests of `user` that have not been admitted.
   void remove_waiting_requests(const SessionUser* user, RequestList& destination);
 
@@ -58,7 +55,6 @@ class RequestQueue {
   };
 
   void remove_blocker(RequestList::iterator blocked);
-  void insert_ready_request(RequestList::iterator request);
   void admit_waiting_requests();
   void admit_request(RequestList::iterator request);
 

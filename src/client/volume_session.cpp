@@ -659,10 +659,6 @@ void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus stat
     error.message = fmt::format("volume '{}' {}", name_, text);
   }
   if (part.operation == Operation::kAnnounceReader) is_announcement_due_ = false;
-  if (status == ReplyStatus::kAmbiguousWrite && part.request->identity.digest != 0 &&
-      !part.request->merged_writes.empty()) {
-    return fail_last_merged_write(part.request, std::move(error));
-  }
   SessionUser* user = part.request->user;
   if (status != ReplyStatus::kFenced || user == nullptr || !user->access)
     return fail_request(part.request, std::move(error));
@@ -721,7 +717,7 @@ void VolumeSession::finish_request(RequestList::iterator request) {
   if (active_list_.empty()) context_.session_timer->stop();
 }
 
-void VolumeSession::remove_parts(RequestList::iterator request) {
+void VolumeSession::fail_request(RequestList::iterator request, Error error) {
   for (RequestPart& part : parts_) {
     if (part.request != request) continue;
     abandon_attempt(part);
@@ -730,23 +726,8 @@ void VolumeSession::remove_parts(RequestList::iterator request) {
   const auto is_failed = [&](const RequestPart& part) { return part.request == request; };
   std::erase_if(parts_, is_failed);
   deferred_parts_.remove_if(is_failed);
-}
-
-void VolumeSession::fail_request(RequestList::iterator request, Error error) {
-  remove_parts(request);
   request->error = std::move(error);
   finish_request(request);
-}
-
-void VolumeSession::fail_last_merged_write(RequestList::iterator request, Error error) {
-  remove_parts(request);
-  request->awaits_space = false;
-  if (std::exchange(request->has_session_slot, false))
-    write_slots_.release_slot(request->identity.slot);
-  RequestList failed;
-  queue_.remove_last_merged_write(request, failed);
-  failed.front().error = std::move(error);
-  complete_requests(failed);
 }
 
 void VolumeSession::fail_user_requests(SessionUser* user, const Error& error) {

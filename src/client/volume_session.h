@@ -138,9 +138,7 @@ class VolumeSession final : public ServerLink::User,
   void abandon_attempt(RequestPart& part);
   void abandon_all_attempts();
   void finish_request(RequestList::iterator request);
-  void remove_parts(RequestList::iterator request);
   void fail_request(RequestList::iterator request, Error error);
-  void fail_last_merged_write(RequestList::iterator request, Error error);
   void fail_user_requests(SessionUser* user, const Error& error);
   void complete_requests(RequestList& finished);
   void expire_requests(MonotonicTime now);

@@ -12,9 +12,9 @@
 connection's output. The result is one range of the writer's writes, which replaces the count: the earlier ones may be repeated, and those inside are delivered.
 A write's record carries the range, so a failover loses none of it. `RepeatedWriteTest.WriteTakesTheDeliveriesSinceTheLastBreakIntoTheLog` shows that.
 
-**Fix of the third.** The writes are merged again, and keep their data. If the last is refused as ambiguous, the earlier ones are sent without it
-(`RepeatedWriteTest.AmbiguousWriteFailsWithoutThoseThatItWasMergedWith`). A write that is merged away has no record, which is harmless: nobody has seen its data,
-so its repetition is its first effect.
+**The third is still open.** 8fd16a88 merged the writes again, and sent the earlier ones without the last if that was refused as ambiguous. **Wrong guess:** that a write which is merged away
+needs no record, because nobody has seen its data. The model that tested the change repeated A, B and C after another writer's X. A and C were refused, and B replaced X although it had
+arrived before C (`test_repetition_of_queued_writes_reverts_no_write`). So the change was undone. A mark on the merged record would refuse every new write of that range, and a fix needs each digest.
 
 | rejected option | against |
 | --- | --- |

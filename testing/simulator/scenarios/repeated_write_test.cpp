@@ -201,7 +201,7 @@ TEST_F(RepeatedWriteTest, WriteTakesTheDeliveriesSinceTheLastBreakIntoTheLog) {
   EXPECT_EQ(read_sectors(first, 8), "bbbbcccc");
 }
 
-TEST_F(RepeatedWriteTest, AmbiguousWriteFailsWithoutThoseThatItWasMergedWith) {
+TEST_F(RepeatedWriteTest, AmbiguousWriteFailsWithoutThoseQueuedBeforeIt) {
   Writer first = add_writer("first");
   const IdentifiedWrite ambiguous = make_write('a', {.digest = 1});
   ASSERT_TRUE(write_identified(first, ambiguous));
