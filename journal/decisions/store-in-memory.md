@@ -17,12 +17,13 @@ In a full-size cell on tmpfs, the kernel's workers for io_uring had 10% of the s
 
 On tmpfs, io_uring passes every one of them to a worker thread: 36,350 of 36,504 requests, against 1,011 of 35,439 on ext4.
 
-## Decision
+## Tried and removed: copying in the loop
 
-On tmpfs, the event loop copies up to 128 KiB itself. It does so when an empty request completes, so that the send to the buddy still leaves first, and no callback runs inside its call. Longer transfers and
+In fcef13b4, on tmpfs, the event loop copies up to 128 KiB itself. It does so when an empty request completes, so that the send to the buddy still leaves first, and no callback runs inside its call. Longer transfers and
 allocations stay with the workers. So does a write while one of those may hold the file's lock, which would block the loop.
 
-**This gains nothing on a disk.** It makes a cluster on tmpfs resemble one on disks, whose writes need no such worker.
+**This gains nothing on a disk,** so a later commit removed it: it was a second I/O path that improved only the benchmark. It shows that the workers for tmpfs cost about a tenth of the cell's
+processor time, and half of its context switches.
 
 Three alternating runs on a quiet 32-core virtual machine, with the cell's load and no fault. The figures cover all processes, and include the changes to the cleaner.
 
@@ -32,7 +33,7 @@ Three alternating runs on a quiet 32-core virtual machine, with the cell's load 
 | Context switches per request | 6.0, 6.6, 6.3 | 3.1, 3.5, 3.0 |
 | Write p99 in the worst window, ms | 53, 39, 43 | 30, 16, 31 |
 
-The store then has about 10% of a server's samples in the kernel: 3.7% for writes, 2.7% for `statx`, and 1.8% for reads. A trace of one store found no refused write, and a p99 of 0.1 ms for its
+The store then had about 10% of a server's samples in the kernel: 3.7% for writes, 2.7% for `statx`, and 1.8% for reads. A trace of one store found no refused write, and a p99 of 0.1 ms for its
 batches. Its slowest writes waited for a core, mostly while no checkpoint ran.
 
 ## On a disk

@@ -1,10 +1,8 @@
 #include "runtime/direct_file.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -27,9 +25,6 @@ constexpr Duration kPathCheckInterval = 500ms;
 constexpr uint64_t kExtensionDivisor = 8;
 constexpr std::byte kMarkerByte{0xa5};
 constexpr int kDeallocationFlags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-// io_uring passes every request for tmpfs to a worker thread. Up to this size, the two context
-// switches cost the loop more than the copy. See journal/decisions/store-in-memory.md.
-constexpr uint64_t kMaxInlineBytes = 128 * kKiB;
 
 using FileStatus = struct statx;
 
@@ -44,11 +39,6 @@ bool supports_nonblocking_reads(const FileDescriptor& file) {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   const iovec vector{block.data(), block.size()};
   return preadv2(file.get(), &vector, 1, off_t{1} << 62, RWF_NOWAIT) == 0;
-}
-
-bool is_in_memory(const FileDescriptor& file) {
-  struct statfs status {};
-  return fstatfs(file.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
 struct FileState {
@@ -83,9 +73,6 @@ struct FileState {
   FileDescriptor descriptor;  // Closed when the File is destroyed.
   FileStatus status{};
   bool has_nonblocking_reads = false;
-  bool is_in_memory = false;
-  // The running requests that may hold the file's lock in a worker thread.
-  size_t locking_request_count = 0;
   Result<> path_result;
   std::chrono::steady_clock::time_point path_check_time;
   uint64_t check_count = 0;
@@ -116,17 +103,10 @@ class Request : public std::enable_shared_from_this<Request> {
       : file_(std::move(file)),
         parameters_(std::move(parameters)),
         start_check_count_(file_->check_count) {
-    for (const Buffer& buffer : parameters_.buffers) {
-      remaining_.append(buffer.span());
-      transfer_bytes_ += buffer.size();
-    }
+    for (const Buffer& buffer : parameters_.buffers) remaining_.append(buffer.span());
   }
 
   void start() {
-    // The empty request defers the transfer until the loop has submitted its sends.
-    is_inline_ = can_run_inline();
-    if (is_inline_) return file_->ring.start(operation_, shared_from_this(), io_uring_prep_nop);
-    if (may_hold_lock()) ++file_->locking_request_count;
     const auto prepare = [this](io_uring_sqe* entry) { prepare_entry(entry); };
     if (parameters_.action == Action::kRead && file_->has_nonblocking_reads) {
       file_->ring.start_read(operation_, shared_from_this(), prepare);
@@ -136,28 +116,6 @@ class Request : public std::enable_shared_from_this<Request> {
   }
 
  private:
-  bool can_run_inline() const {
-    const Action action = parameters_.action;
-    return file_->is_in_memory && transfer_bytes_ <= kMaxInlineBytes &&
-           (action == Action::kRead ||
-            (action == Action::kWrite && file_->locking_request_count == 0));
-  }
-
-  bool may_hold_lock() const {
-    return !is_inline_ && parameters_.action != Action::kRead &&
-           parameters_.action != Action::kSync;
-  }
-
-  // Returns what io_uring would.
-  int transfer_inline() {
-    const std::span<iovec> vectors = remaining_.get_front();
-    const auto transfer = parameters_.action == Action::kRead ? preadv2 : pwritev2;
-    const ssize_t result =
-        transfer(file_->descriptor.get(), vectors.data(), static_cast<int>(vectors.size()),
-                 static_cast<off_t>(parameters_.offset_bytes), parameters_.flags);
-    return result < 0 ? -errno : static_cast<int>(result);
-  }
-
   void prepare_entry(io_uring_sqe* entry) {
     const int descriptor = file_->descriptor.get();
     const std::span<iovec> vectors = remaining_.get_front();
@@ -179,8 +137,6 @@ class Request : public std::enable_shared_from_this<Request> {
 
   void handle_result(int result) {
     if (!file_->descriptor.is_open()) return;
-    if (may_hold_lock()) --file_->locking_request_count;
-    if (is_inline_) result = transfer_inline();
     if (result == -EINTR || result == -EAGAIN) return start();
     // XFS needs free space for the whole range, even if all of it is already allocated.
     if ((result == -ENOSPC || result == -EDQUOT) && parameters_.action == Action::kAllocate &&
@@ -228,8 +184,6 @@ class Request : public std::enable_shared_from_this<Request> {
   RequestParameters parameters_;
   const uint64_t start_check_count_;
   IoVectorList remaining_;
-  uint64_t transfer_bytes_ = 0;
-  bool is_inline_ = false;
   RingOperation operation_{[this](const Completion& done) { handle_result(done.result); }};
 };
 
@@ -410,9 +364,8 @@ Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& pa
   FileStatus status{};
   if (!read_status(path, status)) return make_file_error("examine", path);
   const bool has_nonblocking_reads = supports_nonblocking_reads(file);
-  const bool is_tmpfs = is_in_memory(file);
   return std::make_unique<DirectFile>(
-      FileState{ring, path, std::move(file), status, has_nonblocking_reads, is_tmpfs});
+      FileState{ring, path, std::move(file), status, has_nonblocking_reads});
 }
 
 }  // namespace buddy
