@@ -7,7 +7,7 @@ import pytest
 
 from api_client import Api
 from gateways import Gateway
-from harness import GATEWAY_NAME, Cluster, wait_until
+from harness import GATEWAY_NAME, SECTOR, Cluster, wait_until
 from nbd_tools import get_refusal, start_qemu, try_write
 from upgrades import PREVIOUS_BUDDY
 
@@ -105,3 +105,14 @@ def test_fence_beside_previous_servers_names_a_preemptible_token(create_cluster)
         cluster.run("volume", "detach", "disk", "vm")
         cluster.run(*command)
         assert not try_write(gateway.get_uri(export_name), 0x33)
+
+
+def test_fence_beside_previous_servers_succeeds_with_an_import(create_cluster):
+    previous = create_cluster("--servers", 6, "--cells", 2, executable=PREVIOUS_BUDDY)
+    previous.create_volume("image", "4M", "--cell", 0)
+    previous.write_volume("image", SECTOR)
+    previous.run("snapshot", "create", "image@base")
+    previous.run("volume", "clone", "image@base", "disk", "--cell", 1)
+    previous.attach_volume("disk")
+    cluster = Cluster(previous.directory)
+    assert "disk" in cluster.run("volume", "fence", "--gateway", GATEWAY_NAME).stdout

@@ -2,6 +2,7 @@
 
 #include "attachment/gateway_access.h"
 #include "common/name_list.h"
+#include "control/restore/substitute_names.h"
 #include "health/stall_bound.h"
 
 namespace buddy {
@@ -125,6 +126,11 @@ void GatewayFence::fence_volume(CellFence& fence, const UnfencedVolume& volume) 
   proto::AttachmentChange inspection;
   inspection.mutable_inspect();
   fence.client->change_attachments(volume.name, inspection, [=, this, &fence](const auto& state) {
+    // A leader lists its imports, which no client can open.
+    if (!state && state.error().code == ErrorCode::kNotFound &&
+        volume.name.starts_with(kImportPrefix)) {
+      return end_volume(fence, volume, {});
+    }
     if (!state) return end_volume(fence, volume, tl::unexpected(state.error()));
     report_.is_gateway_named |= names_gateway(state->table(), gateway_);
     if (check_detached_from(state->table(), volume.name, gateway_))

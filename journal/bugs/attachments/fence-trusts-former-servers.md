@@ -17,3 +17,6 @@ during an upgrade would have kept a dead host's VMs down.
 measured on a large cell. A command of 0.4.0 still has the bug.
 
 **Test.** `test_fence_beside_previous_servers_names_a_preemptible_token`.
+
+**A regression of this fix.** The model that tested it found that the fence then always failed if a cell had an import: the leader lists that hidden volume, and no client can look it up. A volume
+with an import's name that does not exist now needs no fence (`test_fence_beside_previous_servers_succeeds_with_an_import`). The list cannot decide it, because 0.4.0 does not mark a user's volume of such a name.
