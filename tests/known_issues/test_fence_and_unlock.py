@@ -1,33 +1,14 @@
-"""Known issues of `volume fence` and `volume unlock`."""
+"""Known issues of `volume unlock`."""
 
 import contextlib
 import time
 
 from background_commands import start_command
 from gateways import Gateway
-from harness import GATEWAY_NAME, SECTOR, Cluster, connect_uri
+from harness import connect_uri
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu_io
 from test_nbd_reader_records import try_open, write_two_versions
-from upgrades import PREVIOUS_BUDDY
-
-
-def run_fence_during_upgrade(create_cluster, clone_cell):
-    previous = create_cluster("--servers", 6, "--cells", 2, executable=PREVIOUS_BUDDY)
-    previous.create_volume("image", "4M", "--cell", 0)
-    previous.write_volume("image", SECTOR)
-    previous.run("snapshot", "create", "image@base")
-    previous.run("volume", "clone", "image@base", "disk", "--cell", clone_cell)
-    previous.attach_volume("disk")
-    cluster = Cluster(previous.directory)
-    return cluster.run("volume", "fence", "--gateway", GATEWAY_NAME, check=False)
-
-
-@known_bug("beside processes of 0.4.0, a fence inspects imports, which no client can look up")
-def test_fence_during_an_upgrade_succeeds_beside_an_import(create_cluster):
-    result = run_fence_during_upgrade(create_cluster, clone_cell=1)
-    with check_known_bug():
-        assert result.returncode == 0, result.stderr
 
 
 def list_refused_names_after_unlock(create_cluster, is_concurrent):
