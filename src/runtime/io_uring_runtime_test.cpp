@@ -221,7 +221,7 @@ TEST_F(EventLoopTest, ReadsAllSocketsBeforeTimersAfterAPause) {
 }
 
 TEST_F(EventLoopTest, ReadsABacklogOfSocketsInOneIteration) {
-  constexpr size_t kClientCount = 30;  // More than one system call collects.
+  constexpr size_t kClientCount = 70;  // More than one system call collects.
   const std::string address = "unix:" + get_path("test.sock");
   listen(address);
   std::deque<Endpoint> clients;
