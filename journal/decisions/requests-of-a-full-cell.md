@@ -15,28 +15,28 @@ hardware counters). The drill's sessions had a niceness of -10, which reproduced
 
 ## Where the time goes
 
-One run each. "After" has the three changes below, and the store's [transfers for tmpfs in the event loop](store-in-memory.md), which are most of the gain in processor time. Temporary traces at both ends give the phases of a write.
+Two pairs of single, consecutive runs. Other tests disturbed the second pair more, so compare only within a pair. "After" has the three changes below. The first pair's also has
+[transfers for tmpfs in the event loop](store-in-memory.md), which are most of its gain in processor time, and **which the product does not have**. Temporary traces at both ends give the phases of a write.
 
-| ms: typical; 90%; 99%; mean in the slowest 1% | before | after |
-| --- | --- | --- |
-| Limit: a request's processor time from the next table, if nothing waited or overlapped | 0.37 | 0.33 |
-| From the intended send time: typical; 99% | 2.0; 18.4 | 0.67; 8.7 |
-| The load generator sends late: typical; 99% | 0.21; 6.4 | 0.06; 3.3 |
-| From the send to the reply's handler | 1.4; 6.2; 13.8; 17.8 | 0.52; 1.9; 6.1; 8.7 |
-| Until the primary's handler runs | 0.17; 0.8; 2.9; 1.5 | 0.09; 0.5; 3.2; 3.5 |
-| In the primary, with both stores and the buddy | 0.46; 1.4; 4.2; 2.0 | 0.26; 0.6; 2.3; 1.6 |
-| From its reply until the client's handler runs | 0.37; 4.4; 11.5; **14.4** | 0.08; 0.7; 3.2; 3.6 |
+| ms: typical; 90%; 99%; mean in the slowest 1% | before | after, with those transfers | before | after |
+| --- | --- | --- | --- | --- |
+| Limit: a request's processor time from the next table, if nothing waited or overlapped | 0.37 | 0.33 | 0.36 | 0.33 |
+| From the intended send time: typical; 99% | 2.0; 18.4 | 0.67; 8.7 | 4.9; 24.6 | 3.6; 21.5 |
+| The load generator sends late: typical; 99% | 0.21; 6.4 | 0.06; 3.3 | 0.67; 8.7 | 0.51; 8.7 |
+| From the send to the reply's handler | 1.4; 6.2; 13.8; 17.8 | 0.52; 1.9; 6.1; 8.7 | 3.4; 9.9; 19.5; 23.5 | 2.3; 7.2; 15.1; 19.1 |
+| Until the primary's handler runs | 0.17; 0.8; 2.9; 1.5 | 0.09; 0.5; 3.2; 3.5 | 0.40; 1.9; 5.5; 2.9 | 0.35; 2.6; 7.9; 7.0 |
+| In the primary, with both stores and the buddy | 0.46; 1.4; 4.2; 2.0 | 0.26; 0.6; 2.3; 1.6 | 0.87; 3.1; 7.5; 4.8 | 0.63; 2.5; 6.8; 5.0 |
+| From its reply until the client's handler runs | 0.37; 4.4; 11.5; **14.4** | 0.08; 0.7; 3.2; 3.6 | 1.3; 6.4; 14.4; **15.8** | 0.48; 3.2; 8.3; 7.1 |
 
-| per request, of which 75% are writes | before | after |
-| --- | --- | --- |
-| Servers: computing, in user code and the kernel, us | 317 | 263 |
-| Their loops; io_uring's workers | 264; 52 | 251; 11 |
-| Runnable without a core, us: servers; load generator | 432; 134 | 109; 56 |
-| Load generator with the client library, us | 52 | 66, because it batches less |
-| Context switches: servers' loops; workers; load generator | 3.8; 2.3; 0.6 | 2.9; 0.06; 1.0 |
-| System calls of all processes: `io_uring_enter`; `sendmsg`; transfers; `statx`; `setsockopt` | 7.1; 0; 0; 1.4; 0.9 | 7.1; 4.1; 3.4; 1.5; 0.9 |
-| TCP segments with data; without | 3.8; 0.7 | 3.9; 0.65 |
-| Idle share of the cores | 26% | 26%, in a run with more disturbance |
+| per request, of which 75% are writes | before | after, with those transfers | before | after |
+| --- | --- | --- | --- | --- |
+| Servers computing, us: loops; io_uring's workers | 264; 52 | 251; 11 | 256; 55 | 236; 47 |
+| Load generator with the client library, us | 52 | 66 | 45 | 47 |
+| Runnable without a core, us: servers; load generator | 432; 134 | 109; 56 | 1,013; 193 | 702; 179 |
+| Context switches: servers' loops; workers; load generator | 3.8; 2.3; 0.6 | 2.9; 0.06; 1.0 | 3.6; 2.3; 0.3 | 4.1; 2.4; 0.5 |
+| System calls of all processes: `io_uring_enter`; `sendmsg`; `statx`; `setsockopt` | 7.1; 0; 1.4; 0.9 | 7.1; 4.1; 1.5; 0.9 | 5.6; 0; 1.3; 0.9 | 8.0; 3.6; 1.3; 0.9 |
+| TCP segments with data; without | 3.8; 0.7 | 3.9; 0.65 | 3.6; 0.7 | 3.7; 0.7 |
+| Idle share of the cores | 26% | 26% | 17% | 24% |
 
 Before the changes, user code had 131 us of the servers' samples, and the loops' kernel time 145: sends 64, of which waking the receiver 18 and the drill's forwarding about 20; waking workers 17; receives 13;
 context switches 13; `statx` 6. Only 0.15 wake-ups per request came from a loop's timer. Of the segments with data, 1.9 carry requests and replies, 0.5 are the pings that confirm reads, 1.4 appends and their replies, and 0.1
@@ -48,6 +48,8 @@ The user code's profile is flat. Its largest entries are first accesses after a 
 A woken server waited 1.3 ms at the p99. With `sched_autogroup_enabled`, each server has a session and so a share of its own, whereas those six threads divide one. A reply also waited twice as long as a timer, which led to the first change.
 
 ## Changes
+
+Two of the four runs for the rounds and the sends had the transfers in the loop.
 
 | change | paired on tmpfs | paired on ext4, at 5,000 requests/s |
 | --- | --- | --- |
@@ -92,4 +94,4 @@ Of the 0.7 bare acknowledgements, 0.3 come from the timer of 40 ms, and 0.07 ans
 | --- | --- | --- |
 | 30% less processor time | A write wakes a server three times and the client twice, and each starts cold. The goal leaves the servers about 190 us per request | 42 pairs of a program that only forwards and stores took 225 us per write on the same cores, through io_uring's workers, and **133 us without any store**. It has no router, heartbeats, checksums, index or cleaner |
 | | A cheaper request makes queues shorter, so fewer share a wake-up | The load generator's time per request rose by a quarter when its latency fell |
-| A p99 of 5 ms | The wait for a core at about 70% use, above all the load generator's | With six times its weight, as one session per thread would give it, the paired p99 was 5.7 instead of 8.1 ms. `cluster.prioritize_control` has a similar effect |
+| A p99 of 5 ms | The wait for a core at about 70% use, above all the load generator's | With the transfers in the loop and six times its weight, as one session per thread would give it, the paired p99 was 5.7 instead of 8.1 ms. `cluster.prioritize_control` has a similar effect |
