@@ -136,3 +136,62 @@ A cell is the geometric mean of the worse group's p99 over three seeds, and the 
 | Processors | 15.4 ms, 35 s; 2.8 ms, 71 s; 11.7 ms, 86 s | 14.7 ms, 30 s; 3.0 ms, 37 s; 11.7 ms, 85 s |
 
 So three cases pay 9 to 12% of their p99, two of them for a heal that is twice as fast.
+
+## The result
+
+These are three alternating runs of `841d1470`, and of that commit with these changes reverted. The hypervisor withheld 1.4 to 3.2 cores on average, so the p99 before the cut ranged from 22 to 61 ms. Both builds had
+`fcef13b4`, which transfers small requests for tmpfs in the event loop. No promise was broken.
+
+| figure | reverted | with the changes | goal |
+| --- | --- | --- | --- |
+| Write p99 of the affected volumes in the worst 10 s, ms | 180; 70; 229 | 78; 70; 47 | |
+| Over that before the cut | 2.9; 2.0; 10.7 | 2.0; 2.3; 1.21 | 1.2: **missed** |
+| Two copies, s | 44.6; 36.0; 36.8 | 20.6; 20.2; 17.3 | 20: met in one run |
+| Replayed over changed bytes | 1.18; 1.17; 1.17 | 1.00; 1.01; 1.04 | 1.1: met |
+| Processor time of the heal beyond the cut's use, from the second runs' timelines, s | About 130 | About 50 | |
+
+The second run with the changes:
+
+| s | rejoins | swaps | MiB | log appends | servers, cores | control | p99 ms, affected | other |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before the cut | 0 | 0 | 0 | 4 | 17.4 | 0.6 | 30 | 32 |
+| In the cut | 0 | 0 | 0 | 4 | 17.4 | 0.6 | 27 | 26 |
+| 0 | 0 | 0 | 0 | 4 | 17.1 | 1.0 | 47 | 47 |
+| 1 | 0 | 0 | 0 | 4 | 18.1 | 0.8 | 31 | 31 |
+| 2 | 0 | 0 | 0 | 4 | 17.5 | 0.8 | 33 | 31 |
+| 3 | 0 | 0 | 0 | 4 | 17.9 | 0.8 | 33 | 31 |
+| 4 | 0 | 0 | 0 | 4 | 18.2 | 0.6 | 26 | 25 |
+| 5 | 896 | 36 | 0 | 58 | 18.6 | 1.5 | 35 | 33 |
+| 6 | 1379 | 78 | 24 | 55 | 18.8 | 1.5 | 47 | 47 |
+| 7 | 1604 | 253 | 72 | 57 | 20.1 | 1.6 | 70 | 70 |
+| 8 | 1545 | 411 | 92 | 54 | 20.3 | 1.6 | 98 | 98 |
+| 9 | 1486 | 406 | 99 | 55 | 19.9 | 1.6 | 61 | 59 |
+| 10 | 1025 | 417 | 94 | 50 | 20.3 | 1.6 | 59 | 57 |
+| 11 | 1433 | 517 | 94 | 65 | 20.1 | 1.6 | 82 | 82 |
+| 12 | 1114 | 472 | 89 | 56 | 19.8 | 1.5 | 59 | 55 |
+| 13 | 1222 | 510 | 85 | 61 | 20.8 | 1.7 | 98 | 98 |
+| 14 | 689 | 565 | 82 | 54 | 20.6 | 1.6 | 66 | 64 |
+| 15 | 108 | 595 | 68 | 49 | 19.6 | 1.4 | 55 | 53 |
+| 16 | 3 | 557 | 48 | 48 | 19.1 | 1.4 | 55 | 55 |
+| 17 | 0 | 509 | 26 | 47 | 19.4 | 1.3 | 47 | 47 |
+| 18 | 0 | 411 | 13 | 48 | 19.6 | 1.4 | 49 | 45 |
+| 19 | 0 | 262 | 4 | 45 | 18.0 | 1.3 | 61 | 51 |
+| 20 | 0 | 149 | 1 | 42 | 17.1 | 1.1 | 37 | 39 |
+
+| phase | half; 90%; all, s, to within a second | why the last were last |
+| --- | --- | --- |
+| Rejoins | 10; 14; 16 | A disk has 8 partners in the zone, and so at least 8 turns. Saturated ones take 1.5 s each |
+| Two copies | 13; 17; 20 | The replay stayed below 100 MiB/s, and fell up to 4 s behind the rejoins. The feedback holds it back while the guests' latency is up |
+| Return of the primaries | 14; 19; 24 | The swaps take turns like the rejoins |
+
+## What stands in the way
+
+**The heal costs 40% of its former processor time, but in a third of the time.** For 10 s it takes 2.5 more cores in the servers and 1 in the control plane, on a machine that the guests and the hypervisor keep
+three quarters busy. The rejoins alone had shown that 1.5 further cores raise the p99 by 44%. So 1.2 times allows about 0.7 cores, or 10 s of processor time within the 20 s, and the heal needs three to five times that, depending on how much three zones cost more than two. On
+this machine the two goals exclude each other, until a request or the heal is much cheaper. The next steps, none of which is in the product:
+
+- **Frames stay short on a saturated host.** The shortest of a few round trips then varies by more than 0.2 ms. In an overloaded third of the cell, with a median round trip of 1.4 ms, a frame had 3.6 blocks on average,
+  against 6.3 with 0.26 ms, and an estimated 11 at best. A tolerance of 80% of the allowed delay gave 6.5, but in a calmer run. The kernel's own round trips would not have that noise.
+- The ends of several small fills could share a frame.
+- A former temporary buddy gets a `Leave`, a view and a release for each volume, and syncs the last two. Those could wait for other messages to that server.
+- A round has five appends, since its commits arrive over tens of milliseconds.
