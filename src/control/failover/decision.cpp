@@ -214,7 +214,7 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
 }
 
 // A slow or incomplete pair blocks its clients whichever member is the primary. Their complaint is
-// then no evidence against it.
+// then no evidence against it, and neither is one about the backlog that a slow disk has left.
 void ignore_explained_complaint(Situation& situation) {
   const Member& primary = situation.sender.is_primary ? situation.sender : situation.other;
   Member& buddy = situation.sender.is_primary ? situation.other : situation.sender;
@@ -223,7 +223,10 @@ void ignore_explained_complaint(Situation& situation) {
   const bool is_pair_slow =
       std::max(buddy.health, view_partner(primary, *buddy.report).health) == Health::kDegraded &&
       !is_bug_seeded("slow_pair_swaps_roles");
-  if (is_pair_slow || !primary.is_complete) buddy.report->pair.client_health = Health::kHealthy;
+  if (is_pair_slow || primary.has_just_recovered || buddy.has_just_recovered ||
+      !primary.is_complete) {
+    buddy.report->pair.client_health = Health::kHealthy;
+  }
 }
 
 // A writer may reach only the member that the directive would replace. If it reaches neither, it

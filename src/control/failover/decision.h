@@ -53,6 +53,8 @@ struct Member {
   bool had_last_grant = false;
   std::optional<MemberReport> report;
   bool is_heartbeat_overdue = false;
+  // Its disk was slow so recently that a relapse would not yet show in `health`.
+  bool has_just_recovered = false;
 };
 
 struct Situation {

@@ -7,6 +7,7 @@
 #include "control/membership/hold_down.h"
 #include "control/restore/reported_volume.h"
 #include "control/state/view_codec.h"
+#include "health/health_estimator.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -342,7 +343,10 @@ Member Reconfigurator::describe_member(const Volume& volume, const Disk& disk) c
   return {.health = is_restarting ? Health::kUnreachable : to_health(status.condition),
           .is_complete = !volume.has_started() || volume.is_complete(disk.id),
           .is_primary = disk.id == volume.primary,
-          .is_heard = status.is_reachable || is_restarting};
+          .is_heard = status.is_reachable || is_restarting,
+          .has_just_recovered = status.condition == proto::CONDITION_HEALTHY &&
+                                context_.runtime.get_time() <
+                                    status.last_slow_time + HealthEstimator::kDegradationTime};
 }
 
 const Disk* Reconfigurator::find_directed_candidate(const Volume& volume,

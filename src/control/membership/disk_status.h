@@ -22,6 +22,7 @@ struct DiskStatus {
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   bool is_lagging = false;
   MonotonicTime last_lag_time = MonotonicTime::min();
+  MonotonicTime last_slow_time = MonotonicTime::min();  // Of CONDITION_SLOW_DISK.
   // Its host or its network is slow, so further connections would only add to its queues.
   bool is_network_slow = false;
   // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.

@@ -118,6 +118,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
   if (entry.status.is_lagging) entry.status.last_lag_time = now;
+  if (heartbeat.condition() == proto::CONDITION_SLOW_DISK) entry.status.last_slow_time = now;
   entry.status.is_network_slow = heartbeat.is_network_slow();
   if (is_slow_or_hung(heartbeat.condition()) && !is_bug_seeded("recovered_disk_has_no_probation")) {
     entry.status.placement_exclusion_deadline = entry.receive_time + kProbationDuration;

@@ -8,10 +8,10 @@ namespace {
 class RepeatedWorkTest : public StallTest {
  protected:
   // Each volume keeps one read in flight, and the disks need over 4 s for one read of each.
-  void expect_useful_reads(Duration io_timeout, size_t volume_count) {
+  void expect_useful_reads(Duration io_timeout, size_t volume_count, uint64_t seed = 1) {
     constexpr uint64_t kReadsPerSecond = 60;
     constexpr auto kDuration = 20s;
-    ClusterOptions options = make_stall_options(/*server_count=*/2);
+    ClusterOptions options = make_stall_options(/*server_count=*/2, seed);
     options.io_timeout = io_timeout;
     start_cluster(options);
     cluster->set_sample_probabilities(0, 0);
@@ -103,6 +103,11 @@ TEST_F(RepeatedWorkTest, OverloadedDisksServeWaitingReads) {
 
 TEST_F(RepeatedWorkTest, OverloadedDisksServeNoAbandonedReads) {
   expect_useful_reads(/*io_timeout=*/2s, /*volume_count=*/500);
+}
+
+// With this seed, both disks count as healthy for 0.4 s in the middle of the overload.
+TEST_F(RepeatedWorkTest, BriefRecoveryOfOverloadedDisksKeepsTheirThroughput) {
+  expect_useful_reads(/*io_timeout=*/2s, /*volume_count=*/500, /*seed=*/2);
 }
 
 TEST_F(RepeatedWorkTest, WriteCrossesASlowLinkBetweenTheOnlyServers) {
