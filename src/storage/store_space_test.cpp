@@ -66,6 +66,19 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
     }
   }
 
+  void delete_spare_without_reserves() {
+    fill_file_system();
+    do {
+      const Sequence sequence = store->find_copy(kGuest)->get_last_sequence() + 1;
+      store->append_entry(kGuest, make_write(sequence, end_block_++, 1));
+      store->advance_watermark(kGuest, sequence);
+    } while (try_wait_until_durable());
+    lose_power();
+    CHECK(open_store());
+    store->release_copy(kSpare, Epoch{2});
+    world.run_for(kTimeout);
+  }
+
   // Like the first start after an upgrade from a release without intent records.
   void restart_without_intent_blocks(bool can_reuse_space) {
     world.run_for(5s);
@@ -328,16 +341,7 @@ TEST_P(FullFileSystemTest, TablesOfManyVolumesLeaveSpaceForDeletion) {
 
 // Early releases kept no reserves. Writes that ignore can_write leave the file in that state.
 TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreWithoutReserves) {
-  fill_file_system();
-  do {
-    const Sequence sequence = store->find_copy(kGuest)->get_last_sequence() + 1;
-    store->append_entry(kGuest, make_write(sequence, end_block_++, 1));
-    store->advance_watermark(kGuest, sequence);
-  } while (try_wait_until_durable());
-  lose_power();
-  ASSERT_TRUE(open_store());
-  store->release_copy(kSpare, Epoch{2});
-  world.run_for(kTimeout);
+  delete_spare_without_reserves();
   check_known_failure(!is_full(), "the checkpoint that frees the segments needs space itself");
   get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes() + 8 * kMiB});
   expect_space_is_freed();
@@ -348,6 +352,19 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FullFileSystemTest, testing::Range(0, 12));
 INSTANTIATE_TEST_SUITE_P(DuePass, FullFileSystemTest, testing::Values(59, 179, 264));
 // The guest uses them up while all garbage is still in the log.
 INSTANTIATE_TEST_SUITE_P(GarbageInLog, FullFileSystemTest, testing::Values(1075));
+
+using GrownFileSystemTest = FullFileSystemTest;
+
+TEST_P(GrownFileSystemTest, EightMebibytesEndTheShortageOfAStoreWithoutReserves) {
+  delete_spare_without_reserves();
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes() + 8 * kMiB});
+  world.run_for(10s);
+  const uint64_t end_block = end_block_ + kVolumeBlocks / 2;
+  while (end_block_ < end_block && write_guest_block(end_block_)) ++end_block_;
+  check_known_failure(end_block_ == end_block, "the store stays full despite the added space");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GrownFileSystemTest, testing::Values(246, 376));
 
 // Like a full copy-on-write file system: the log has unwritten space, but no overwrite succeeds.
 class MissingIntentRecordTest : public StoreTestBase,

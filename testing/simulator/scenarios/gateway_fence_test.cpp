@@ -2,6 +2,7 @@
 
 #include "admin/gateway_fence.h"
 
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/cell_fixture.h"
 #include "simulator/scenarios/simulated_command.h"
 
@@ -86,6 +87,22 @@ TEST_F(GatewayFenceTest, AttachThatIsRepeatedInALaterEpochIsListedAtOnce) {
   proto::AdminRequest request;
   request.mutable_list_volumes()->set_gateway("host");
   EXPECT_EQ(cell.execute_request(request).value().volume_page().volumes_size(), 1);
+}
+
+TEST_F(GatewayFenceTest, AttachIsListedAlthoughThePrimaryFailsBeforeItsReport) {
+  const VolumeId volume = create_volume(1, "disk");
+  SimulatedCluster& cell = cells.get_cell(1);
+  cells.run_for(5s);
+  cut_links(cell.get_pair(volume).primary, cell.get_controllers());
+  attach_volume(volume, "host");
+  cell.crash_server(cell.get_pair(volume).primary);
+  cells.run_for(2s);
+  proto::AdminRequest request;
+  request.mutable_list_volumes()->set_gateway("host");
+  const proto::VolumePage page = cell.execute_request(request).value().volume_page();
+  check_known_failure(!page.volumes().empty() || page.unreported_count() > 0,
+                      "the leader keeps the failed primary's last report");
+  EXPECT_THAT(list_gateways(volume), ElementsAre("host"));
 }
 
 TEST_F(GatewayFenceTest, WaitsForAFailover) {

@@ -1,5 +1,7 @@
 // Clones of another cell's snapshot. The template is in cell 1, and the clones are in cell 2.
 
+#include <ranges>
+
 #include "client/snapshot_client.h"
 #include "rpc/fill_cost.h"
 #include "rpc/lineage.h"
@@ -212,6 +214,37 @@ TEST_F(ImportTest, OfTwoCellsStayWithinTheBudgetOfTheSourceServer) {
   EXPECT_GT(*sent_bytes, 8 * kSlowBudget);
   EXPECT_LE(*sent_bytes, 10 * kSlowBudget);
   imports.expect_clone_of_import();
+}
+
+TEST_F(ImportTest, OfAnUnfinishedCloneStaysWithinTheBudgetOfItsParentsServer) {
+  set_budget(kSlowBudget);
+  std::vector<proto::AdminRequest> import_requests;
+  for (const std::string name : {"shared-first", "shared-second", "shared-third"}) {
+    proto::AdminRequest request = make_create_request(name, 0);
+    request.mutable_create_volumes()->mutable_volumes(0)->set_parent(kSnapshotPath);
+    ASSERT_EQ(get_error_message(source.execute_request(request)), "");
+    request.mutable_create_snapshot()->set_volume(name);
+    request.mutable_create_snapshot()->set_name("base");
+    ASSERT_EQ(get_error_message(source.execute_request(request)), "");
+    request.mutable_describe_template()->set_path(name + "@base");
+    *import_requests.emplace_back().mutable_import_snapshot() =
+        source.execute_request(request).value().clone_template().snapshot();
+  }
+  const auto bytes_by_server = std::make_shared<std::map<std::string, uint64_t>>();
+  source.get_frame_monitor().add_observer([bytes_by_server](const ObservedFrame& frame) {
+    if ((frame.type == ClientReply::kType || frame.type == FrameType::kFillData) &&
+        &frame.stream.source != &frame.stream.destination) {
+      (*bytes_by_server)[frame.stream.source.get_name()] += frame.payload.size();
+    }
+  });
+  for (const proto::AdminRequest& request : import_requests)
+    ASSERT_TRUE(target.execute_request(request));
+  ASSERT_TRUE(cells.get_root().execute_request(imports.get_import_request()));
+  cells.run_for(6s);
+  const uint64_t max_bytes = std::ranges::max(*bytes_by_server | std::views::values);
+  ASSERT_GT(max_bytes, 3 * kSlowBudget);
+  check_known_miss(max_bytes, 6 * kSlowBudget, /*max_ratio=*/5,
+                   "a clone reads its parent as foreground traffic");
 }
 
 TEST_F(ImportTest, OfTwoCellsStayWithinTheBudgetOfTheSourceRackUnderANewLeader) {

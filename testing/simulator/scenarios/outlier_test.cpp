@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -274,6 +275,20 @@ TEST_F(OutlierTest, VolumesLeaveTheBusiestServerIfItsDiskBecomesSlow) {
   run_load(12s);
   set_disk_conditions(*old_primary, kSlowDisk);
   EXPECT_TRUE(wait_for_ejection(*old_primary));
+}
+
+TEST_F(OutlierTest, VolumesLeaveTheBusiestServerIfItsSlowDiskIsSaturated) {
+  start_volumes({.server_count = 6}, 12);
+  // Only old_primary is a member of all busy volumes.
+  for (const VolumeId id : volumes) {
+    const ServerPair pair = cluster->get_pair(id);
+    if (&pair.primary == old_primary || &pair.buddy == old_primary)
+      requests.insert(requests.end(), 10, id);
+  }
+  request_interval = 5ms;
+  set_disk_conditions(*old_primary, {.minimum_latency = 20ms, .maximum_latency = 30ms});
+  check_known_failure(wait_for_ejection(*old_primary),
+                      "no other disk shows that this load allows a lower latency");
 }
 
 TEST_F(OutlierTest, VolumesLeaveAllServersOfAHostWithALossyLink) {

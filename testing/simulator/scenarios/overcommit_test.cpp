@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/snapshot_requests.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -150,6 +151,35 @@ TEST_F(OvercommitTest, TemporaryCopiesLeaveADiskBeforeItsOwnVolumesFillIt) {
     ASSERT_TRUE(grow_own_volume());
   EXPECT_LT(get_used_share(server), 0.96);
   expect_convergence();
+}
+
+TEST_F(OvercommitTest, TemporaryCopiesLeaveSpaceForTheOnlyCompleteCopies) {
+  start_sold_out_cluster(/*server_count=*/9, /*is_rebalance_enabled=*/false);
+  for (const VolumeId id : volumes) ASSERT_TRUE(cluster->write_blocks(id, 0));
+  const SimulatedServer& server = cluster->get_servers()[1];
+  const std::vector<VolumeId> own_volumes = list_volumes_of(server);
+  size_t step_count = 0;
+  const auto grow_own_volume = [&] {
+    return grow_volume(own_volumes[step_count++ % own_volumes.size()]);
+  };
+  while (get_used_share(server) < 0.85) ASSERT_TRUE(grow_own_volume());
+  for (size_t index = 0; index < 9; index += 3)
+    cluster->isolate_process(cluster->get_servers()[index]);
+  cluster->run_for(5s);
+  proto::AdminRequest request;
+  request.mutable_update_settings()->set_is_rebalance_enabled(true);
+  ASSERT_TRUE(cluster->execute_request(request));
+  bool is_served = true;
+  for (int round = 0; round < 4; ++round) {
+    for (const VolumeId id : list_volumes_of(server)) {
+      if (is_served && std::ranges::count(own_volumes, id) == 0) is_served = grow_volume(id);
+    }
+  }
+  // The data of its own volumes grows to 92% of the disk.
+  for (const size_t end_count = step_count * 92 / 85; is_served && step_count < end_count;)
+    is_served = grow_own_volume();
+  ASSERT_LT(get_mean_used_share(), 0.8);
+  check_known_failure(is_served, "temporary copies may use all free space of a disk");
 }
 
 TEST_F(OvercommitTest, WritesLeaveADiskThatFillsWithoutRebalancing) {

@@ -5,6 +5,7 @@
 #include "admin/snapshot_requests.h"
 #include "client/snapshot_client.h"
 #include "rpc/lineage.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/cell_fixture.h"
 #include "simulator/scenarios/simulated_command.h"
 #include "simulator/schedule/fault_injector.h"
@@ -279,6 +280,36 @@ TEST_F(SnapshotGroupTest, SnapshotWaitsForTheDecisionOfASilentCell) {
   EXPECT_EQ(look_up("shared-b@" + name, cells.get_cell(2).get_controller_addresses()), "unknown");
   start_controllers(1);
   EXPECT_TRUE(groups.check_group(name));
+}
+
+using RestoredGroupTest = CellTest;
+
+TEST_F(RestoredGroupTest, RestoreOfACellKeepsAllSnapshotsOrNone) {
+  const std::array volumes = {create_written_volume(1, "shared-a"),
+                              create_written_volume(2, "shared-b")};
+  const auto find_member = [&](uint32_t cell) {
+    return find_snapshot(cells.get_cell(cell).get_volume(volumes.at(cell - 1)).get_lineage(),
+                         std::string("group"), &proto::VolumeSnapshot::name);
+  };
+  const proto::AdminRequest backup = take_backup(2);
+  GroupCommand command(cells);
+  command.operation.emplace(command.admin,
+                            std::vector<GroupMember>{{"shared-a", "group"}, {"shared-b", "group"}},
+                            std::chrono::system_clock::time_point(), CallTimeouts{60s, 6s},
+                            [](const Result<SnapshotGroup>&) {});
+  ASSERT_TRUE(
+      cells.run_until([&] { return find_member(2) != nullptr && !is_pending(*find_member(2)); }));
+  for (const SimulatedServer& server : cells.get_cell(2).get_servers())
+    cut_links(server, cells.get_cell(2).get_controllers());
+  ASSERT_TRUE(
+      cells.run_until([&] { return find_member(1) != nullptr && is_published(*find_member(1)); }));
+  stop_controllers(2);
+  cells.get_world().get_network().heal_partitions();
+  restore(2, backup);
+  confirm_restore(2);
+  cells.run_for(3 * kGroupCommitTimeout);
+  check_known_failure((find_member(1) == nullptr) == (find_member(2) == nullptr),
+                      "a restore drops a snapshot that the members have not stored as taken");
 }
 
 TEST_F(SnapshotGroupTest, OverdueGroupIsDecidedBeforeTheLaterOnesThatWaitForIt) {

@@ -450,6 +450,19 @@ TEST_F(StallBoundTest, FailoverFitsAfterTheFailureOfSeveralNewLeaders) {
   }
 }
 
+TEST_F(StallBoundTest, FailoverFitsAfterTheFailureOfFourNewLeaders) {
+  start_cluster_near_latency_limits(make_stall_options(/*server_count=*/4));
+  cluster->get_log().set_conditions({kSlowLogLatency - 5ms, kSlowLogLatency - 5ms});
+  cluster->run_for(37ms);
+  cluster->isolate_process(*old_primary);
+  submit_write(3);
+  for (int takeover_count = 0; takeover_count < 4; ++takeover_count) depose_leader();
+  SimulatedController& leader = *cluster->find_leader();
+  cluster->record_fault("leader_failure", leader.get_name());
+  leader.get_host().pause();
+  check_known_stall(measure_stall(), "the takeover timeout is 3.6 s after four takeovers");
+}
+
 // The policy stands for any defect that keeps the primary from trying another server.
 TEST_F(StallBoundTest, CheckerDoesNotExcuseAStallByATailThatNoLinkCarries) {
   ClusterOptions options = make_options();

@@ -116,6 +116,15 @@ TEST_F(DescheduledLeaderTest, TakeoverTimeoutOutgrowsLongPauses) {
   }
 }
 
+TEST_F(DescheduledLeaderTest, PausesAboveTheLongestTakeoverTimeoutAllowAFailover) {
+  bool is_timely = true;
+  for (const Duration pause : std::initializer_list<Duration>{4s, 5s, 6s}) {
+    const Duration limit = 6 * pause + kStallBound;
+    is_timely &= measure_failover(pause, /*failure_delay=*/1s, limit) < limit;
+  }
+  check_known_failure(is_timely, "the takeover timeout does not grow beyond 3.6 s");
+}
+
 // The servers close their connections to a controller that pauses this long.
 TEST_F(DescheduledLeaderTest, ResumedControllerKeepsItsLongerTimeout) {
   constexpr Duration kLimit = 8s + kStallBound;
