@@ -102,8 +102,8 @@ def test_controllers_of_one_name_do_not_keep_deposing_each_other(create_cluster)
         wait_for_control_leader(cluster)
 
 
-def test_successor_rejoins_while_the_replaced_host_runs(create_cluster):
-    cluster = create_cluster("--servers", 2)
+def replace_duplicate_member(cluster):
+    """Returns the identifier of the successor, etcd-1."""
     cluster.run("status", "--wait", "120s")
     cluster.destroy("etcd-1")
     with run_duplicate(cluster, "etcd-1"):
@@ -111,7 +111,12 @@ def test_successor_rejoins_while_the_replaced_host_runs(create_cluster):
     # The duplicate is now the failed host, and etcd-1 replaces it as in the runbook.
     cluster.start("etcd-1")
     cluster.run("status", "--wait", "120s")
-    identifier = get_member_identifier(cluster, "etcd-1")
+    return get_member_identifier(cluster, "etcd-1")
+
+
+def test_successor_rejoins_while_the_replaced_host_runs(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    identifier = replace_duplicate_member(cluster)
     config = (cluster.directory / "config/etcd/duplicate.toml").read_text()
 
     def check_replaced_host_is_refused():

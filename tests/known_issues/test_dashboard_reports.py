@@ -109,3 +109,16 @@ def test_dashboard_of_another_cell_has_a_history_or_a_note(create_cluster, page)
     text = page.get_text("charts")
     with check_known_bug():
         assert history or "history" in text.lower(), text
+
+
+@known_bug("the count of etcd members omits a cell without a leader", is_intermittent=True)
+def test_dashboard_does_not_show_all_etcd_members_as_up_while_a_cell_lacks_them(create_cluster,
+                                                                                page):
+    cluster = create_cluster("--cells", 2, "--servers", 6)
+    page.open(cluster, "controller-1")
+    page.wait_for_text("controllers", "etcd 6 of 6 up")
+    cluster.kill(*cluster.get_control_names(1))
+    page.wait_for_text("cells", "1\tunknown")
+    text = page.get_text("controllers")
+    with check_known_bug():
+        assert "etcd 3 of 3 up" not in text, text

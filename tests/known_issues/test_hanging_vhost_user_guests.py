@@ -1,5 +1,6 @@
 """After its gateway's restart, a vhost-user guest gets answers or errors, and can be saved."""
 
+import signal
 import time
 
 import pytest
@@ -77,3 +78,22 @@ def test_guest_whose_gateway_returns_during_a_pause_can_be_restored(cluster, gat
     restored.monitor.execute("migrate-incoming", uri=f"exec:cat {state_path}")
     with check_known_bug():
         assert wait_for_exit(restored.process, 5) is None
+
+
+@known_bug("QEMU before 9.1 stops reconnecting after a failed handshake", is_intermittent=True)
+@pytest.mark.shared_cluster
+def test_disk_survives_a_crash_during_the_handshake(cluster, gateway, scratch_directory,
+                                                    exit_stack):
+    socket_path = attach_socket(cluster, gateway.name)
+    guest = start_guest(exit_stack, scratch_directory, socket_path)
+    guest.process.send_signal(signal.SIGSTOP)
+    gateway.restart()
+    time.sleep(1)  # The gateway listens on the attachment's socket again.
+    gateway.process.send_signal(signal.SIGSTOP)
+    guest.process.send_signal(signal.SIGCONT)
+    time.sleep(2)  # QEMU reconnects after 1 s, and waits for the first reply.
+    gateway.restart()
+    guest.submit_read(0, BUFFER_ADDRESS, 512)
+    status = guest.wait_for_status(STALL_BOUND_SECONDS + 1)
+    with check_known_bug():
+        assert status == STATUS_OK

@@ -6,7 +6,7 @@ import json
 import pytest
 
 from api_client import Api
-from harness import MIB
+from harness import GATEWAY_NAME, MIB
 from known_bugs import check_known_bug, known_bug
 
 
@@ -48,3 +48,16 @@ def test_late_creation_does_not_recreate_a_deleted_volume(cluster):
     response = api.send("GET", path)
     with check_known_bug():
         assert response.code == "not_found"
+
+
+@known_bug("the API does not order an attach and a detach")
+def test_late_attach_does_not_recreate_a_deleted_attachment(cluster):
+    api, path = Api(cluster), "/volumes/disk/attachments/vm"
+    volume = api.create_volume("disk")
+    body = {"volume_id": volume["id"], "gateway": GATEWAY_NAME}
+    with delay_request(api, "PUT", path, body):
+        api.call("PUT", path, body)
+        cluster.run("volume", "detach", "disk", "vm")
+    attachments = cluster.get_attachments("disk")
+    with check_known_bug():
+        assert attachments == []
