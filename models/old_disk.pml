@@ -598,7 +598,12 @@ end:
        STORE.tail_value = written_value;
        write_epoch = STORE.promise;
        reply_sequence = 0;
+#if defined(RESUME_SWAP) || defined(RESUME_MOVE)
+       /* A pair that resumes is ahead of the committed epoch. */
        is_write_deposed = write_epoch < epoch
+#else
+       is_write_deposed = write_epoch != epoch
+#endif
      }
 #if defined(RESUME_SWAP) || defined(RESUME_MOVE)
   :: d_step {
