@@ -99,7 +99,7 @@ uint64_t FlowControl::get_part_bytes(const VolumeRequest& request, MonotonicTime
 
 void FlowControl::add_attempt(RequestPart& part) {
   const MonotonicTime now = part.send_time;
-  shared_.path_delay.record_attempt(now);
+  shared_.path_delay.record_attempt(reply_time_, now);
   part.charged_bytes = get_charge_bytes(part);
   bytes_in_flight_ += part.charged_bytes;
   overload_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);

@@ -13,13 +13,14 @@ constexpr int kRoundTripsAfterRise = 2;
 }  // namespace
 
 bool PathDelay::is_paused(MonotonicTime last_reply_time, MonotonicTime now) const {
-  if (!late_period_ || last_reply_time < late_period_->start_time) return false;
+  if (!has_late_reply(last_reply_time)) return false;
   const std::optional<Pause>& pause = late_period_->pause;
   return pause && now < pause->end_time && (now < pause->probe_time || pause->is_probe_sent);
 }
 
-void PathDelay::record_attempt(MonotonicTime now) {
-  if (late_period_ && late_period_->pause && now >= late_period_->pause->probe_time)
+void PathDelay::record_attempt(MonotonicTime last_reply_time, MonotonicTime now) {
+  if (has_late_reply(last_reply_time) && late_period_->pause &&
+      now >= late_period_->pause->probe_time)
     late_period_->pause->is_probe_sent = true;
 }
 

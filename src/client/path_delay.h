@@ -38,7 +38,8 @@ class PathDelay {
   // Whether a volume must send nothing now. One whose `last_reply_time` precedes the late replies
   // may have a timely path, and never pauses.
   bool is_paused(MonotonicTime last_reply_time, MonotonicTime now) const;
-  void record_attempt(MonotonicTime now);
+  // A volume that never pauses may be unavailable, so its attempt is no probe.
+  void record_attempt(MonotonicTime last_reply_time, MonotonicTime now);
   void add_sample(const Sample& sample);
 
  private:
@@ -58,6 +59,9 @@ class PathDelay {
     std::optional<Pause> pause;
   };
 
+  bool has_late_reply(MonotonicTime last_reply_time) const {
+    return late_period_ && last_reply_time >= late_period_->start_time;
+  }
   void extend_late_period(const Sample& sample);
   void handle_late_probe(const Sample& sample);
   void start_pause(const Sample& sample, MonotonicTime probe_time);

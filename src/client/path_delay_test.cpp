@@ -9,7 +9,7 @@ class PathDelayTest : public testing::Test {
  protected:
   // Sends one attempt, and advances to its reply.
   void run_round_trip(Duration network_time, bool is_window_minimal = false) {
-    path_delay.record_attempt(now);
+    path_delay.record_attempt(reply_time, now);
     path_delay.add_sample({network_time, now, now + network_time, is_window_minimal});
     reply_time = now += network_time;
   }
@@ -66,9 +66,15 @@ TEST_F(PathDelayTest, DrainingQueueNeedsAnotherProbe) {
   EXPECT_EQ(path_delay.get_delay(), 1200ms);
 }
 
+TEST_F(PathDelayTest, AttemptOfAnUnavailableVolumeIsNoProbe) {
+  run_until_probe();
+  path_delay.record_attempt(/*last_reply_time=*/MonotonicTime::min(), now);
+  EXPECT_FALSE(is_paused());
+}
+
 TEST_F(PathDelayTest, OneProbeIsSentAndNotAwaitedForLong) {
   run_until_probe();
-  path_delay.record_attempt(now);
+  path_delay.record_attempt(reply_time, now);
   EXPECT_TRUE(is_paused());
   now += 2s;
   EXPECT_FALSE(is_paused());
