@@ -50,6 +50,19 @@ The cases with mixed sizes vary much with the seed, and with unrelated changes. 
 | 30% | 55, 23, 39, 47 | 14, 12, 7, 15 |
 | 70% | 590, 115, 492, 688 | 139, 377, 221, 852 |
 
+## Peak speed
+
+`store_benchmark --volume-size 1GiB` on ext4, on a quiet 32-core virtual machine, in two series of three alternating runs of 2 and 3 s:
+
+| job | before | after |
+| --- | --- | --- |
+| 4 KiB writes at depth 128, 1,000/s | 152, 101, 128; 103, 96, 108 | 121, 126, 146; 140, 128, 127 |
+| 256 KiB overwrites, MiB/s | 2,591, 2,449, 2,153; 2,473, 1,930, 2,370 | 2,077, 2,018, 2,199; 2,393, 2,107, 1,870 |
+| Filling, MiB/s | 1,972, 1,762, 1,550; 2,184, 1,738, 1,544 | 1,744, 1,762, 1,814; 1,812, 1,521, 1,659 |
+
+The ranges overlap, but the median of the overwrites is 13% lower. That may be real: on a busy machine, pacing refused 64 and 103 of those writes instead of 20. Lifting the limit during a
+burst was not tried. One volume over NBD reaches half of that rate, and was not measured again.
+
 ## What stands in the way
 
 At 70% with mixed sizes, the change has no clear effect, and all four seeds miss the goal, where two did before. The references fell more than the heal's p99. In the small simulation that case had

@@ -58,8 +58,9 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   const uint64_t segment_blocks = geometry_.get_segment_blocks();
   const uint64_t missing_blocks = get_missing_blocks();
   // With much garbage, a larger pass hardly moves more, and rewrites the index less often.
-  const uint64_t pass_blocks = std::max(geometry_.get_pass_blocks(table_.get_live_blocks()),
-                                        table_.get_garbage_blocks() / 7);
+  const uint64_t pass_blocks =
+      std::max({geometry_.get_pass_blocks(table_.get_live_blocks()),
+                table_.get_garbage_blocks() / 7, geometry_.get_checkpoint_overhead_blocks()});
   if (has_fewer_live_blocks()) ineffective_pass_count_ = 0;
   if (has_fewer_live_blocks() || log_position != start_position_)
     start_garbage_blocks_ = start_used_blocks_ = UINT64_MAX;

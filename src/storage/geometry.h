@@ -118,10 +118,10 @@ class Geometry {
     // A burst's longer log takes its space from the burst's garbage.
     const uint64_t added_log_blocks =
         get_checkpoint_blocks(live_blocks) - get_steady_checkpoint_blocks(live_blocks);
-    // A pass writes a manifest and discards one, so it cannot gain less without causing the next.
+    // A pass leaves its overhead as garbage, so it cannot gain less without causing the next.
     return get_floor_blocks() + burst_blocks_ - added_log_blocks * 3 / 2 +
            std::max(subtract_saturating(share_blocks, get_checkpoint_reserve_blocks()),
-                    2 * manifest_blocks_);
+                    2 * get_checkpoint_overhead_blocks());
   }
   // Cleaning to that limit would cut the highest write rate to a third. So what is written above
   // kSustainedBlocksPerSecond may add to the garbage, until reads and writes leave some of that

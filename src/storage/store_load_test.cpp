@@ -70,6 +70,24 @@ TEST_F(StoreLoadTest, ManyEmptyCopiesCauseNoChainOfCheckpoints) {
   EXPECT_LE(get_metric("checkpoints_total"), 12U);
 }
 
+// Every pass rewrites the manifest, and a page of each copy that it touches.
+TEST_F(StoreLoadTest, ManySmallCopiesCauseNoChainOfPasses) {
+  constexpr uint64_t kCopyCount = 2000;
+  constexpr uint64_t kCopyBlocks = 8;
+  format_store(64 * kGiB);
+  for (uint64_t volume = 1; volume <= kCopyCount; ++volume) {
+    store->record_promise(VolumeId{volume}, Epoch{1}, {});
+    store->set_copy_record(VolumeId{volume}, std::string(300, 'r'));
+    write_blocks(VolumeId{volume}, 0, kCopyBlocks);
+  }
+  const auto write_alone = [&] {
+    write_blocks(VolumeId{1 + random_.generate_below(kCopyCount)},
+                 random_.generate_below(kCopyBlocks), 1);
+    world.run_for(1ms);
+  };
+  EXPECT_LT(measure_amplification(2 * kCopyCount * kCopyBlocks, write_alone), 7);
+}
+
 TEST_F(StoreLoadTest, FullStoreNeitherStallsNorAmplifiesWrites) {
   options.cache_bytes = 512 * kKiB;
   fill_store(512 * kMiB, 1);
