@@ -44,7 +44,7 @@ class ControllerProcess final : public Controller {
               if (leader_) leader_->handle_disk_change(disk);
             },
             [this](DiskId disk) { handle_overdue_heartbeat(disk); },
-            [this](bool has_outage) { log_.set_outage(has_outage); }),
+            [this](bool is_likely) { handle_outage(is_likely); }),
         processes_(runtime, options_, log_, connections_,
                    std::bind_front(&ControllerProcess::handle_peer_revocations, this)),
         presence_(runtime, log_.get_state(), monitor_),
@@ -137,6 +137,11 @@ class ControllerProcess final : public Controller {
     };
     if (changes == nullptr) return get_state().disks.visit_values(prefetch);
     for (const DiskId id : changes->disks) prefetch(*get_state().disks.find(id));
+  }
+
+  void handle_outage(bool is_likely) {
+    log_.set_outage(is_likely);
+    silent_zone_notifier_.set_outage(is_likely);
   }
 
   void handle_overdue_heartbeat(DiskId disk) {
@@ -275,7 +280,8 @@ class ControllerProcess final : public Controller {
   ConnectionTable connections_;
   ReplicatedLog log_;
   HeartbeatMonitor monitor_;
-  SilentZoneNotifier silent_zone_notifier_{runtime_, log_.get_state(), monitor_, connections_};
+  SilentZoneNotifier silent_zone_notifier_{runtime_, log_.get_state(), monitor_, connections_,
+                                           [this] { return log_.is_leader_heartbeat_late(); }};
   ProcessRegistry processes_;
   DiskPresence presence_;
   SubscriptionTable subscriptions_{log_.get_state()};

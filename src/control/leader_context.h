@@ -59,7 +59,7 @@ class LeaderContext {
   ConnectionTable& connections;
   GrantTable grants;
   SpaceAccounts space{state, monitor, queue};
-  WorkQueue work{runtime};
+  WorkQueue work{runtime, monitor.get_zone_outage()};
   proto::ControlStatus counts;
 
  private:

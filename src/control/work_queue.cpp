@@ -7,12 +7,14 @@ namespace buddy {
 namespace {
 
 // By WorkClass.
-constexpr std::array<Duration, 6> kClassDelays{0s, 500ms, 1s, 1500ms, 10s, 3s};
-// Costs are in volumes, of about 2 us each. A task also sends a packet.
-constexpr size_t kSliceCost = 1000;
+constexpr std::array<Duration, 7> kClassDelays{-500ms, 0s, 500ms, 1s, 1500ms, 10s, 3s};
+// Costs are in volumes, of about 4 us each. A task also sends a packet. A loop iteration handles a
+// limited number of completions, so the log's answer may wait for several slices.
+constexpr size_t kSliceCost = 200;
+constexpr size_t kBackgroundSliceCost = 1000;
 constexpr size_t kPacketCost = 8;
 // A loop iteration grows with the fleet, so a slice also runs at least this share of the tasks.
-constexpr size_t kBacklogDivisor = 16;
+constexpr size_t kBacklogDivisor = 64;
 constexpr Duration kBackgroundInterval = 10ms;
 // A mass failover is a burst of 2,000 volumes above 20,000 per second, and ends 300 ms after that.
 constexpr Duration kLoadPerFailover = 50us;
@@ -30,8 +32,9 @@ size_t count_failover_tasks(const auto& queues) {
 
 }  // namespace
 
-WorkQueue::WorkQueue(Runtime& runtime)
+WorkQueue::WorkQueue(Runtime& runtime, const ZoneOutage& zone_outage)
     : runtime_(runtime),
+      zone_outage_(zone_outage),
       slice_timer_(runtime.create_timer([this] { run_slice(); })),
       background_timer_(runtime.create_timer([this] { run_background_slice(); })) {}
 
@@ -54,7 +57,7 @@ void WorkQueue::record_failover() {
 
 bool WorkQueue::is_mass_failover() const {
   return load_end_time_ > runtime_.get_time() + kMassFailoverLoad ||
-         count_failover_tasks(queues_) >= kMassFailoverTaskCount;
+         zone_outage_.is_mass_failover() || count_failover_tasks(queues_) >= kMassFailoverTaskCount;
 }
 
 size_t WorkQueue::run_first_task(Queue& queue) {
@@ -80,9 +83,11 @@ void WorkQueue::run_slice() {
 }
 
 void WorkQueue::run_background_slice() {
+  // A takeover can precede the zone's timeout, and queues the views and routes of all volumes.
+  const bool is_postponed = is_mass_failover() || zone_outage_.is_mass_failover_likely();
   for (size_t cost = 0; !background_queue_.empty();) {
-    if (cost >= kSliceCost ||
-        (is_mass_failover() && runtime_.get_time() < background_queue_.front().deadline))
+    if (cost >= kBackgroundSliceCost ||
+        (is_postponed && runtime_.get_time() < background_queue_.front().deadline))
       return background_timer_->start(kBackgroundInterval);
     cost += run_first_task(background_queue_);
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "control/membership/zone_outage.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -12,6 +13,8 @@ namespace buddy {
 // In descending priority. Heartbeats, registrations and commits precede them all, because they are
 // handled on arrival.
 enum class WorkClass : uint8_t {
+  // Enough routes for one client to be worth a packet. It can use them while the leader continues.
+  kRouteBatches,
   kReports,
   kRoutes,
   // No client request waits for these volumes.
@@ -32,7 +35,7 @@ class WorkQueue {
   // Returns the number of volumes that it has handled.
   using Task = std::function<size_t()>;
 
-  explicit WorkQueue(Runtime& runtime);
+  WorkQueue(Runtime& runtime, const ZoneOutage& zone_outage);
 
   void push_task(WorkClass work_class, Task task);
 
@@ -56,6 +59,7 @@ class WorkQueue {
   void run_background_slice();
 
   Runtime& runtime_;
+  const ZoneOutage& zone_outage_;
   std::array<Queue, static_cast<size_t>(WorkClass::kBackground)> queues_;
   Queue background_queue_;
   // A leaky bucket of the failovers, as the time at which it is empty.

@@ -25,7 +25,8 @@ class WorkQueueTest : public testing::Test {
 
   SimulatedWorld world_;
   SimulatedHost& host_ = world_.add_host("leader");
-  WorkQueue queue_{host_};
+  ZoneOutage zone_outage_;
+  WorkQueue queue_{host_, zone_outage_};
   std::string order_;
 };
 
@@ -35,8 +36,8 @@ TEST_F(WorkQueueTest, RunsTasksByClassAndYieldsBetweenSlices) {
   push_task(WorkClass::kIdleRoutes, 'e');
   push_task(WorkClass::kIdleReports, 'd');
   push_task(WorkClass::kRoutes, 'c');
-  push_task(WorkClass::kReports, 'a');
   push_task(WorkClass::kReports, 'b');
+  push_task(WorkClass::kRouteBatches, 'a');
   const auto timer = host_.create_timer([this] { order_ += '-'; });
   timer->start(0s);
   world_.run_for(20ms);
@@ -44,7 +45,7 @@ TEST_F(WorkQueueTest, RunsTasksByClassAndYieldsBetweenSlices) {
 }
 
 TEST_F(WorkQueueTest, SliceGrowsWithTheBacklog) {
-  for (int count = 0; count < 48; ++count) push_task(WorkClass::kReports, 'a');
+  for (int count = 0; count < 192; ++count) push_task(WorkClass::kReports, 'a');
   const auto timer = host_.create_timer([this] { order_ += '-'; });
   timer->start(0s);
   world_.run_for(1ms);
@@ -77,6 +78,25 @@ TEST_F(WorkQueueTest, BackgroundTaskWaitsForTheEndOfAMassFailoverOrItsDeadline) 
   run_mass_failover(1500ms);
   EXPECT_EQ(order_, "a");
   world_.run_for(400ms);
+  EXPECT_EQ(order_, "ab");
+}
+
+TEST_F(WorkQueueTest, LargeZoneOutageIsAMassFailoverBeforeItsFirstReport) {
+  zone_outage_ = {.suspected_copy_count = 3999, .silent_copy_count = 3999};
+  EXPECT_FALSE(queue_.is_mass_failover());
+  zone_outage_ = {.suspected_copy_count = 4000, .silent_copy_count = 4000};
+  EXPECT_TRUE(queue_.is_mass_failover());
+}
+
+TEST_F(WorkQueueTest, SuspectedZonePostponesOnlyBackgroundTasks) {
+  zone_outage_ = {.suspected_copy_count = 4000};
+  EXPECT_FALSE(queue_.is_mass_failover());
+  push_task(WorkClass::kBackground, 'b');
+  push_task(WorkClass::kIdleRoutes, 'a');
+  world_.run_for(100ms);
+  EXPECT_EQ(order_, "a");
+  zone_outage_ = {};
+  world_.run_for(20ms);
   EXPECT_EQ(order_, "ab");
 }
 

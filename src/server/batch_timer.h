@@ -49,6 +49,9 @@ class BatchTimer {
   void handle_message(const proto::ControllerMessage& message) {
     mass_failover_end_time_ =
         message.is_mass_failover() ? runtime_.get_time() + kMassFailoverPeriod : MonotonicTime();
+    const Duration delay = 1us * message.batch_delay_microseconds();
+    mass_failover_delay_ =
+        delay > 0s ? std::min(delay, kMaxMassFailoverDelay) : kMaxMassFailoverDelay;
     if (message.echoed_time() != 0) record_echo(MonotonicTime(Duration(message.echoed_time())));
     has_unanswered_requests_ = false;
     if (std::exchange(has_unanswered_reports_, false) && !is_path_late()) expedite();
@@ -70,7 +73,7 @@ class BatchTimer {
   static constexpr Duration kMaxReplyDelay = kMaxRoundTrip;
   // Outlasts a report's time in the leader's queue. The next message may end it sooner.
   static constexpr Duration kMassFailoverPeriod = 5s;
-  static constexpr Duration kMassFailoverDelay = 30ms;
+  static constexpr Duration kMaxMassFailoverDelay = 30ms;
   // Outlasts the interval between the refusals of a repeated report.
   static constexpr Duration kSampleLifetime = 2 * kReportRepeatInterval;
 
@@ -86,7 +89,7 @@ class BatchTimer {
   Duration get_delay() const {
     if (has_unanswered_reports_) return kMaxReplyDelay;
     if (is_path_late()) return kHeartbeatInterval;
-    return is_mass_failover() ? kMassFailoverDelay : 0s;
+    return is_mass_failover() ? mass_failover_delay_ : 0s;
   }
 
   Runtime& runtime_;
@@ -96,6 +99,7 @@ class BatchTimer {
   // Of the oldest unanswered request.
   MonotonicTime request_time_{};
   MonotonicTime mass_failover_end_time_{};
+  Duration mass_failover_delay_ = kMaxMassFailoverDelay;
   Duration round_trip_{};
   MonotonicTime sample_expiry_ = MonotonicTime::min();
 };

@@ -22,6 +22,25 @@ TEST(BatchTimerTest, LateReplyCountsAsAMassFailoverUntilItArrives) {
   EXPECT_FALSE(timer.is_mass_failover());
 }
 
+TEST(BatchTimerTest, MassFailoverDelaysABatchAsTheLeaderAsksWithin30Milliseconds) {
+  SimulatedWorld world;
+  int batch_count = 0;
+  BatchTimer timer(world.add_host("server"), [&] { ++batch_count; });
+  for (const auto& [requested_microseconds, expected_delay] :
+       {std::pair(5000U, 5ms), std::pair(0U, 30ms), std::pair(UINT32_MAX, 30ms)}) {
+    proto::ControllerMessage message;
+    message.set_is_mass_failover(true);
+    message.set_batch_delay_microseconds(requested_microseconds);
+    timer.handle_message(message);
+    batch_count = 0;
+    timer.start();
+    world.run_for(expected_delay - 1ms);
+    EXPECT_EQ(batch_count, 0);
+    world.run_for(2ms);
+    EXPECT_EQ(batch_count, 1);
+  }
+}
+
 TEST(BatchTimerTest, LateRoundTripDelaysBatchesUntilItExpires) {
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("server");

@@ -148,6 +148,12 @@ void ControlSession::handle_standby_frame(const Frame& frame) {
   if (frame.type != FrameType::kControllerMessage || !frame.decode_message(message)) return;
   for (const uint64_t disk : message.silent_zone_disks())
     handlers_.on_silent_zone_disk(DiskId{disk}, connection_->get_sender_index());
+  // A message with a position is from a deposed leader, whose view of the heartbeats is suspect.
+  if (message.overdue_disks().empty() || message.has_position() || get_session() == 0) return;
+  // No other field may take effect without the leader.
+  proto::ControllerMessage ping_request;
+  ping_request.mutable_overdue_disks()->Swap(message.mutable_overdue_disks());
+  handlers_.on_message(ping_request);
 }
 
 void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {

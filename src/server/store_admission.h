@@ -18,6 +18,7 @@ class StoreAdmission {
                  std::function<void(StoreDisposal, const std::string& reason)> on_decided)
       : control_(runtime, options, store,
                  {.on_session_started = [] {},
+                  .on_silent_zone_disk = [](DiskId, size_t) {},
                   .on_rejected = std::move(on_decided),
                   // The converted store registers as another process.
                   .complete_heartbeat =

@@ -8,6 +8,7 @@
 #include "control/restore/reported_volume.h"
 #include "control/state/view_codec.h"
 #include "health/health_estimator.h"
+#include "rpc/load_unit.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -26,6 +27,20 @@ constexpr Duration kDirectiveLifetime = kStallBound;
 constexpr Duration kStartAttemptTimeout = 3s;
 // A failover may be a false suspicion, so a volume's hold-down doubles only three times.
 constexpr size_t kMaxLossCount = 4;
+// One small write per second.
+constexpr uint64_t kMaxQuietLoad = compute_request_cost(kBlockBytes);
+
+// A buddy reports before a client can complain, so only the volume's recent writes tell whether a
+// request is likely to wait.
+bool is_quiet_buddy(const ClusterState& state, const Disk& sender,
+                    const proto::PartnerRequest& request) {
+  if (request.write_load() > kMaxQuietLoad ||
+      decode_health(request.client_health()) != Health::kHealthy) {
+    return false;
+  }
+  const Volume* volume = state.volumes.find(VolumeId{request.volume()});
+  return volume != nullptr && volume->buddy == sender.id;
+}
 
 }  // namespace
 
@@ -62,17 +77,24 @@ void Reconfigurator::queue_partner_requests(const Disk& sender,
   const auto arena = std::make_shared<OutboxArena>();
   const proto::ServerMessage& copy = *arena->create_message<proto::ServerMessage>() = message;
   const ConnectionId connection = sessions_.get_connection(sender);
+  // By whether they are idle.
+  std::array<std::vector<const proto::PartnerRequest*>, 2> groups;
+  const bool is_mass_failover = context_.work.is_mass_failover();
+  for (const proto::PartnerRequest& request : copy.partner_requests()) {
+    const bool is_idle =
+        request.is_idle() || (is_mass_failover && is_quiet_buddy(context_.state, sender, request));
+    groups[is_idle ? 1 : 0].push_back(&request);
+  }
   for (const bool is_idle : {false, true}) {
-    auto requests = std::views::filter(copy.partner_requests(), [is_idle](const auto& request) {
-      return request.is_idle() == is_idle;
-    });
+    auto& requests = groups[is_idle ? 1 : 0];
     if (requests.empty()) continue;
-    auto task = [this, &sender, connection, arena, &copy, requests]() mutable -> size_t {
+    auto task = [this, &sender, connection, arena, &copy,
+                 requests = std::move(requests)]() -> size_t {
       // The sender may have been fenced since.
       if (sessions_.get_connection(sender) != connection) return 0;
-      for (const auto& request : requests) context_.prefetch_volume(VolumeId{request.volume()});
-      for (const auto& request : requests) handle_partner_request(sender, request, copy);
-      return std::ranges::distance(requests);
+      for (const auto* request : requests) context_.prefetch_volume(VolumeId{request->volume()});
+      for (const auto* request : requests) handle_partner_request(sender, *request, copy);
+      return requests.size();
     };
     context_.work.push_task(is_idle ? WorkClass::kIdleReports : WorkClass::kReports,
                             std::move(task));

@@ -66,6 +66,10 @@ class ReplicatedLog {
   // See HeartbeatMonitor's `on_outage`.
   void set_outage(bool is_likely) { log_->set_urgent(is_likely); }
   void record_leader_heartbeat(uint64_t term);
+  // Whether this standby has missed the leader's last heartbeat.
+  bool is_leader_heartbeat_late() const {
+    return !is_leader_ && takeover_policy_.is_heartbeat_late(runtime_.get_time());
+  }
   // A server has followed a leader of `term`, and ignores those of lower terms. So it never
   // registers with a leader on a rolled-back log, and this is the only evidence of the rollback.
   void record_followed_term(DiskId disk, uint64_t term);

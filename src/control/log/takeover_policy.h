@@ -64,6 +64,9 @@ class TakeoverPolicy {
   bool is_leader_silent(MonotonicTime time, const HeartbeatSummary& heartbeats) const;
   // Whether the leader is idle and healthy, and its next record is not yet due.
   bool may_postpone_read(MonotonicTime now, const HeartbeatSummary& heartbeats) const;
+  bool is_heartbeat_late(MonotonicTime now) const {
+    return heartbeat_time_ && now - *heartbeat_time_ > kLogPollInterval * 3 / 2;
+  }
   // Until the next read.
   Duration get_poll_interval(MonotonicTime now) const;
   // The time without a heartbeat or a record, as of the last call of should_take_over.

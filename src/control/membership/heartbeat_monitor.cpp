@@ -189,7 +189,8 @@ bool HeartbeatMonitor::is_alive(const Disk& disk) const {
 
 Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const {
   const Entry& entry = entries_[disk.index];
-  if (!entry.status.is_reachable) return Duration::zero();
+  // A mass failover asks for each volume and silent peer, so it must not read the clock.
+  if (!entry.status.is_reachable || entry.is_zone_silent) return Duration::zero();
   return std::max(get_overdue_time(entry) - get_observed_time(), 0ns);
 }
 
@@ -249,6 +250,7 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
     size_t timely_count = 0;
     size_t late_count = 0;
     size_t server_count = 0;
+    size_t copy_count = 0;
   };
   std::vector<Counts> zone_counts(zones_.size());
   Counts total;
@@ -259,11 +261,13 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
     if (!entry.status.is_reachable) continue;
     zones_[zone_index].progress_time =
         std::max(zones_[zone_index].progress_time, entry.receive_time);
+    zone_counts[zone_index].copy_count += disk->volumes.size();
     if (disk->loop_index != 0) continue;
     const bool is_late = now - entry.receive_time > kHeartbeatInterval;
     for (Counts* counts : {&zone_counts[zone_index], &total})
       ++(is_late ? counts->late_count : counts->timely_count);
   }
+  zone_outage_ = {};
   for (size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     Zone& zone = zones_[zone_index];
     const Counts& counts = zone_counts[zone_index];
@@ -277,7 +281,9 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
                         !is_bug_seeded("log_election_awaits_silent_zone");
     zone.is_late = silence >= kZoneTimeout &&
                    counts.late_count >= std::max(counts.timely_count, kMinLateServerCount);
+    if (zone.is_suspected) zone_outage_.suspected_copy_count += counts.copy_count;
     if (!zone.is_late || silence < kZoneTimeout + zone.estimator.get_timeout()) continue;
+    zone_outage_.silent_copy_count += counts.copy_count;
     for (const Disk* disk : state_.disks_by_index) {
       Entry& entry = entries_[disk->index];
       if (disk->server->zone_index != zone_index || !entry.status.is_reachable ||

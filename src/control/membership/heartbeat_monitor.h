@@ -9,6 +9,7 @@
 #include "control/connection_table.h"
 #include "control/membership/disk_status.h"
 #include "control/membership/intact_copies.h"
+#include "control/membership/zone_outage.h"
 #include "control/state/state_machine.h"
 #include "health/health_estimator.h"
 #include "rpc/timing.h"
@@ -67,6 +68,12 @@ class HeartbeatMonitor {
   bool has_unanswered_report() const;
   // Whether a zone has fallen silent so recently that its disks still count as reachable.
   bool has_silent_zone() const;
+  // Whether the zone of `disk` seems to be falling silent, or is silent.
+  bool is_zone_suspected(const Disk& disk) const {
+    return zones_[disk.server->zone_index].is_suspected;
+  }
+  // As of the last check.
+  const ZoneOutage& get_zone_outage() const { return zone_outage_; }
 
   IntactCopies get_intact_copies() const {
     return {state_, [this](DiskId id) { return get_status(*state_.disks.find(id)).has_failed(); }};
@@ -111,6 +118,7 @@ class HeartbeatMonitor {
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   std::vector<Zone> zones_;  // By Server::zone_index.
+  ZoneOutage zone_outage_;
   uint32_t reachable_count_ = 0;
   bool is_leader_ = false;
   bool was_outage_likely_ = false;

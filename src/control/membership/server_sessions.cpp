@@ -12,6 +12,8 @@ constexpr int kMaxViewsPerMessage = 10'000;
 // In a zone outage, the reports that follow this many registrations wait so long that their
 // senders would repeat them. So the reply announces a mass failover, which the views can end.
 constexpr size_t kMassRegistrationCount = 1500;
+// In a mass failover, all servers together then send at most 50,000 batches per second.
+constexpr Duration kBatchDelayPerDisk = 20us;
 
 }  // namespace
 
@@ -176,6 +178,10 @@ void ServerSessions::flush_outboxes() {
 void ServerSessions::flush_outbox(Session& session) {
   *session.outbox->mutable_position() = get_log_position(context_.state);
   if (context_.work.is_mass_failover()) session.outbox->set_is_mass_failover(true);
+  if (session.outbox->is_mass_failover()) {
+    session.outbox->set_batch_delay_microseconds(
+        static_cast<uint32_t>(kBatchDelayPerDisk / 1us * context_.monitor.get_reachable_count()));
+  }
   if (const auto& entry = context_.monitor.get_entry(*session.disk); entry.status.is_reachable) {
     session.outbox->set_echoed_time(entry.status.heartbeat_sent_time +
                                     (context_.runtime.get_time() - entry.receive_time).count());

@@ -14,6 +14,8 @@ namespace {
 
 // Larger messages would come from BufferPool, whose pages a standby has never touched.
 constexpr int kMaxRoutesPerMessage = 1000;
+// So many routes cost the leader more than their packet does.
+constexpr size_t kRouteBatchCount = 32;
 constexpr int kNamePageSize = 1000;
 constexpr Duration kDeferredLookupInterval = 100ms;
 // The primary's report of a new attachment may arrive after its client's lookup.
@@ -258,9 +260,12 @@ void RouteService::push_route(VolumeId volume, WorkClass work_class) {
   for (const ConnectionId connection : subscriptions_.get_connections(volume)) {
     Session& session = get_session(connection);
     session.changed_volumes.push_back(volume);
-    if (session.work_class && *session.work_class <= work_class) continue;
-    session.work_class = work_class;
-    context_.work.push_task(work_class,
+    const bool is_batch =
+        work_class == WorkClass::kRoutes && session.changed_volumes.size() >= kRouteBatchCount;
+    const WorkClass task_class = is_batch ? WorkClass::kRouteBatches : work_class;
+    if (session.work_class && *session.work_class <= task_class) continue;
+    session.work_class = task_class;
+    context_.work.push_task(task_class,
                             [this, connection] { return send_changed_routes(connection); });
   }
 }

@@ -43,9 +43,11 @@ class FakeServer {
     heartbeat.set_incarnation(host.generate_random() | 1);
     registration.set_is_first(true);
     reply.reset();
-    connection_ = connect_controllers(host, controllers_, {},
-                                      {.on_session_started = [this] { send_registration(); },
-                                       .on_frame = [this](Frame& frame) { handle_frame(frame); }});
+    connection_ = connect_controllers(
+        host, controllers_, {},
+        {.on_session_started = [this] { send_registration(); },
+         .on_frame = [this](Frame& frame) { handle_frame(frame); },
+         .on_standby_frame = [this](Frame& frame) { handle_standby_frame(frame); }});
     timer_->start(kHeartbeatInterval);
   }
 
@@ -71,6 +73,7 @@ class FakeServer {
   std::map<uint64_t, proto::VolumeView> views;
   // Everything else that has arrived, merged.
   proto::ControllerMessage received;
+  proto::ControllerMessage received_from_standbys;
 
  private:
   static constexpr uint64_t kStartAttempt = 1;
@@ -89,6 +92,11 @@ class FakeServer {
     send(message);
     connection_->send_to_standbys(FrameType::kServerMessage, message);
     timer_->start(kHeartbeatInterval);
+  }
+
+  void handle_standby_frame(const Frame& frame) {
+    proto::ControllerMessage message;
+    if (frame.decode_message(message)) received_from_standbys.MergeFrom(message);
   }
 
   void handle_frame(const Frame& frame) {
