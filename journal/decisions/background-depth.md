@@ -43,6 +43,8 @@ unloaded moments, which continuous cleaning does not have. Operations at the min
 | 30%, mixed sizes | 36.9; 47.1; **1.53** | 14.3; 21.5; **1.40** |
 | 70%, mixed sizes | 590; 688; 0.83 | 983.0; 884.7; **1.61** |
 
+With the same day's changes to the heal, the p99 after it is 8.7, 25.6, 3.8, 4.4, 8.2, 16.4 and 688 ms. The first case then heals in 261 instead of 575 s, and misses by 1.05. The last two miss by 1.07 and 1.25.
+
 The cases with mixed sizes vary much with the seed, and with unrelated changes. These are the p99 after the heal in an earlier build, for the seeds 1, 2, 3 and 271:
 
 | case | before | after |
