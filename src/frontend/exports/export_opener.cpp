@@ -167,8 +167,7 @@ class ExportOpener::Opening {
     }
     if (name_.may_have_markers()) {
       context_.markers.prove_markers(name_.get_marker_name(), identity_, table_);
-      context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_,
-                                     table_.rollback_count_at_unlock());
+      context_.markers.apply_unlocks(name_.get_marker_name(), identity_, unlock_state_, table_);
     }
     check_readers();
   }

@@ -204,13 +204,16 @@ void MarkerTable::prove_markers(const std::string& name, const ExportIdentity& i
 }
 
 void MarkerTable::apply_unlocks(const std::string& name, const ExportIdentity& identity,
-                                const UnlockState& current, uint64_t rollback_count_at_unlock) {
+                                const UnlockState& current, const proto::AttachmentTable& table) {
   for (const auto& marker : list_markers(name)) {
     MarkerRecord& record = marker->record;
+    // An unlock keeps a current ReaderRecord. Without its marker, the next DISC would remove that.
+    const bool may_have_readers =
+        !record.are_readers_recorded || has_reader(table, make_reader_record(name, identity));
     if (has_later_unlock(record, current) &&
         (is_obsolete(record, identity)
-             ? was_obsolete_at_unlock(record, current, rollback_count_at_unlock)
-             : !record.process)) {
+             ? was_obsolete_at_unlock(record, current, table.rollback_count_at_unlock())
+             : !record.process && !may_have_readers)) {
       marker->may_client_return = false;
       if (marker->state != State::kInUse || is_obsolete(record, identity)) {
         remove_marker(*marker);

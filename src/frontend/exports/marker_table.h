@@ -67,7 +67,7 @@ class MarkerTable {
   // Voids the markers of the name that an `unlock` has provably followed, and records `current` in
   // the others. Call it before check_peer.
   void apply_unlocks(const std::string& name, const ExportIdentity& identity,
-                     const UnlockState& current, uint64_t rollback_count_at_unlock);
+                     const UnlockState& current, const proto::AttachmentTable& table);
   // Rule B9 for a former tag, whose process only this gateway's session file has recorded.
   Result<> check_tag_user(const std::string& name, const std::optional<ProcessId>& process) const;
   // The volume that the process has opened under the name, or 0.
