@@ -1,10 +1,12 @@
 """The records of unidentified readers (rule B11) refuse every stale reader, and few others."""
 
+import contextlib
 import time
 
 import nbd
 import pytest
 
+from background_commands import start_command
 from gateways import Gateway
 from harness import BUDDY, Cluster, connect_uri, wait_until
 from nbd_tools import get_refusal, start_qemu_io
@@ -63,6 +65,45 @@ def test_connected_reader_is_refused_after_an_unlock_and_a_rollback(cluster, dis
         assert reader.read() is None
         cluster.run("volume", "unlock", "disk", "--force")
         assert try_open(gateway.get_uri("disk+ro"))
+
+
+def test_idle_reader_is_refused_after_an_unlock_another_reader_and_a_rollback(cluster, disk):
+    write_two_versions(cluster)
+    with (Gateway(cluster, "tcp") as gateway,
+          start_qemu_io(gateway.get_qemu_options("disk+ro", 2), "-r") as reader):
+        assert reader.read() == 0x22
+        gateway.restart()
+        cluster.run("volume", "unlock", "disk", "--force")
+        with connect_uri(gateway.get_uri("disk+ro")):
+            pass
+        time.sleep(1)  # A gateway without the first reader's marker would remove the record.
+        cluster.run("volume", "rollback", "disk@daily", "--force")
+        assert reader.read() is None
+
+
+def test_unlock_admits_readers_after_the_deletion_of_a_simultaneous_snapshot(cluster, disk):
+    names = [f"disk@job{index}" for index in range(16)]
+    with contextlib.ExitStack() as stack:
+        commands = [stack.enter_context(start_command(cluster, "snapshot", "create", name))
+                    for name in names]
+        assert all(command.wait() == 0 for command in commands)
+    reused_names = names[::2]
+    with Gateway(cluster, "tcp") as gateway:
+        for name in reused_names:
+            assert try_open(gateway.get_uri(name))
+            cluster.run("snapshot", "delete", name)
+            cluster.run("snapshot", "create", name)
+            assert not try_open(gateway.get_uri(name))
+        cluster.run("volume", "unlock", "disk", "--force")
+        assert [name for name in reused_names if not try_open(gateway.get_uri(name))] == []
+
+        cluster.run("volume", "unlock", "disk", "--force")  # It keeps the current records.
+        gateway.kill()
+        gateway.delete_state()
+        gateway.start()
+        cluster.run("snapshot", "delete", names[0])
+        cluster.run("snapshot", "create", names[0])
+        assert "volume unlock" in get_refusal(gateway.get_uri(names[0]))
 
 
 @pytest.mark.parametrize("is_reloaded", [True, False], ids=["reload", "restart"])

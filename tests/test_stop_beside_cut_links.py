@@ -5,8 +5,10 @@ import time
 import pytest
 
 from etcd_members import MEMBERS, call_member
+from known_bugs import expensive
 from namespaces import in_private_namespaces
-from operator_partitions import NEW_BLOCK, create_open_volume, get_host_set
+from operator_partitions import (NEW_BLOCK, create_open_volume, cut_from_controllers,
+                                 get_host_set, wait_for_server_state)
 from partitions import get_hosts, start_partitionable_cluster
 
 # etcd notices a silent peer after 5 s.
@@ -28,6 +30,40 @@ def test_primary_may_not_stop_while_its_buddy_is_cut_off(create_cluster, unreach
     cluster.run("server-admin", "ok-to-stop", primary, "--wait", 30)
     cluster.stop(primary)
     assert export.write_data(0, NEW_BLOCK) == "ok"
+
+
+@in_private_namespaces
+def test_disconnected_primary_may_not_stop_while_its_client_misses_the_buddy(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, buddy = create_open_volume(cluster)
+    with (network.drop_packets(get_hosts(cluster, "gateway"), get_host_set(cluster, buddy)),
+          cut_from_controllers(cluster, network, primary)):
+        wait_for_server_state(cluster, primary, "disconnected")
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        assert "not ok to stop" in cluster.run_failing("server-admin", "ok-to-stop", primary)
+
+
+@expensive
+@in_private_namespaces
+def test_primary_may_not_stop_while_an_idle_client_misses_the_buddy_and_the_leader(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, buddy = create_open_volume(cluster)
+    unreached_hosts = get_host_set(cluster, buddy, cluster.get_status()["control"]["leader"])
+    with network.drop_packets(get_hosts(cluster, "gateway"), unreached_hosts):
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        time.sleep(70)  # The leader keeps the gateway's subscription for about 60 s.
+        assert "does not reach its other member" in cluster.run_failing(
+            "server-admin", "ok-to-stop", primary)
+
+
+@in_private_namespaces
+def test_primary_may_not_stop_while_the_only_spare_drops_large_packets(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    export, primary, buddy = create_open_volume(cluster)
+    (spare_host,) = get_hosts(cluster, "server") - get_host_set(cluster, primary, buddy)
+    with network.drop_large_packets(spare_host, 1400):
+        assert export.write_data(0, NEW_BLOCK) == "ok"
+        assert "not ok to stop" in cluster.run_failing("server-admin", "ok-to-stop", primary)
 
 
 @in_private_namespaces

@@ -189,6 +189,22 @@ Result<Value> AdminClient::call_primary(const std::string& name, Duration timeou
   });
 }
 
+Result<SnapshotInfo> AdminClient::look_up_snapshot(const std::string& path) {
+  const Result<CellId> cell = locate_volume(path.substr(0, path.find('@')));
+  RETURN_IF_ERROR(cell);
+  return wait_with_state<SnapshotInfo, std::unique_ptr<SnapshotClient>>(
+      [&](auto& client, auto callback) {
+        const ClientOptions& options = admin_.get_cells().get_options();
+        const auto addresses = find_controllers(options.cells, *cell);
+        if (!addresses) return callback(tl::unexpected(addresses.error()));
+        client = create_snapshot_client(
+            loop_, {.controller_addresses = *addresses,
+                    .cells = *cell == kRootCell ? options.cells : CellAddresses(),
+                    .credential = options.credential});
+        client->look_up_snapshot(path, callback);
+      });
+}
+
 Result<proto::ProcessStatus> AdminClient::find_gateway(const std::string& name) {
   // A gateway or a leader that has just started needs this long to hear of the other.
   constexpr Duration kReportTimeout = 2s;
@@ -215,7 +231,8 @@ Result<> AdminClient::check_gateway(const std::string& name) {
 Result<FenceReport> AdminClient::fence_gateway(const std::string& gateway) {
   auto report =
       wait_with_state<FenceReport, std::unique_ptr<GatewayFence>>([&](auto& fence, auto callback) {
-        fence = std::make_unique<GatewayFence>(admin_.get_cells(), gateway, callback);
+        fence =
+            std::make_unique<GatewayFence>(admin_.get_cells(), gateway, callback, is_cancelled_);
       });
   if (report && report->check_complete(gateway) && !report->is_gateway_named)
     RETURN_IF_ERROR(check_gateway(gateway));

@@ -9,6 +9,7 @@
 #include "admin/gateway_fence.h"
 #include "admin/snapshot_group.h"
 #include "client/client.h"
+#include "client/snapshot_client.h"
 #include "rpc/admin.pb.h"
 #include "runtime/io_uring_runtime.h"
 
@@ -31,6 +32,10 @@ class AdminClient {
   // Every later wait fails with kTimeout once `timeout` has passed, except the wait for the end of
   // a rollback, whose duration grows with the volume.
   void set_deadline(Duration timeout) { deadline_ = loop_.get_time() + timeout; }
+  // A fence sends no further detach once `is_cancelled` returns true on the loop's thread.
+  void set_cancellation_check(std::function<bool()> is_cancelled) {
+    is_cancelled_ = std::move(is_cancelled);
+  }
   // Every later call about a volume fails with kNameReused if its name belongs to another one.
   void expect_volume(VolumeId volume) { expected_volume_ = volume; }
 
@@ -43,6 +48,8 @@ class AdminClient {
   // A refusal becomes an Error, and so does a reply that lacks a cell.
   Result<proto::AdminReply> call(proto::AdminRequest request, Duration timeout = kReplyTimeout);
   Result<proto::VolumeDescription> show_volume(const std::string& name);
+  // `path` is VOLUME@NAME.
+  Result<SnapshotInfo> look_up_snapshot(const std::string& path);
   // Unlike call, also returns a reply with silent_cells.
   Result<proto::AdminReply> call_available_cells(proto::AdminRequest request,
                                                  Duration timeout = kReplyTimeout);
@@ -105,6 +112,7 @@ class AdminClient {
   std::filesystem::path key_path_;
   Duration leader_timeout_ = kDefaultLeaderTimeout;
   std::optional<MonotonicTime> deadline_;
+  std::function<bool()> is_cancelled_ = [] { return false; };
   // These three are null if another thread runs the loop.
   std::unique_ptr<EventLoop> own_loop_;
   std::unique_ptr<Timer> wake_timer_;

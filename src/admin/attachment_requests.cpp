@@ -5,6 +5,7 @@
 #include "admin/socket_requests.h"
 #include "attachment/endpoint.h"
 #include "attachment/gateway_access.h"
+#include "attachment/reader_records.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -46,6 +47,32 @@ Result<proto::ProcessStatus> find_gateway(AdminClient& client, const std::string
                     gateway.error().message);
 }
 
+// A primary knows snapshots only by their sequence, which simultaneous ones share. So its unlock
+// can keep the record of a deleted snapshot. A later sequence under that name proves the deletion.
+Result<> remove_readers_of_replaced_snapshots(AdminClient& client, const std::string& volume_name,
+                                              const proto::AttachmentTable& table) {
+  if (std::ranges::none_of(table.readers(), &proto::ReaderRecord::has_snapshot_sequence)) return {};
+  const Result<proto::VolumeDescription> volume = client.show_volume(volume_name);
+  RETURN_IF_ERROR(volume);
+  for (const proto::SnapshotDescription& snapshot : volume->snapshots()) {
+    const std::string path = volume_name + '@' + snapshot.name();
+    const auto is_of_snapshot = [hash = hash_reader_name(path)](const proto::ReaderRecord& reader) {
+      return reader.export_hash() == hash && reader.has_snapshot_sequence();
+    };
+    if (snapshot.is_pending() || std::ranges::none_of(table.readers(), is_of_snapshot)) continue;
+    const Result<SnapshotInfo> info = client.look_up_snapshot(path);
+    if (!info && info.error().code == ErrorCode::kNotFound) continue;
+    RETURN_IF_ERROR(info);
+    for (const proto::ReaderRecord& reader : table.readers()) {
+      if (!is_of_snapshot(reader) || reader.snapshot_sequence() >= info->sequence) continue;
+      proto::AttachmentChange change;
+      *change.mutable_release()->mutable_removed_reader() = reader;
+      RETURN_IF_ERROR(client.change_attachments(volume_name, change));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<AttachedExport> attach_volume(AdminClient& client, const std::string& volume_name,
@@ -76,6 +103,8 @@ Result<proto::AttachmentResult> change_attachments(AdminClient& client,
   const bool may_end_attachment = change.has_detach() || change.has_detach_gateway() ||
                                   !change.attach().replaced_name().empty();
   if (result && may_end_attachment) remove_ended_sockets(client, volume_name);
+  if (result && change.has_unlock())
+    RETURN_IF_ERROR(remove_readers_of_replaced_snapshots(client, volume_name, result->table()));
   if (result && change.has_detach_gateway()) {
     const std::string& gateway = change.detach_gateway().gateway();
     RETURN_IF_ERROR(check_detached_from(result->table(), volume_name, gateway));

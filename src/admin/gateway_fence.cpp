@@ -46,9 +46,11 @@ Result<> FenceReport::check_complete(const std::string& gateway) const {
 }
 
 GatewayFence::GatewayFence(CellCalls& cells, std::string gateway,
-                           std::function<void(FenceReport)> callback)
+                           std::function<void(FenceReport)> callback,
+                           std::function<bool()> is_cancelled)
     : cells_(cells),
       gateway_(std::move(gateway)),
+      is_cancelled_(std::move(is_cancelled)),
       callback_(std::move(callback)),
       start_time_(cells.get_runtime().get_time()) {
   for (const CellId cell : cells.list_cells()) {
@@ -136,6 +138,10 @@ void GatewayFence::fence_volume(CellFence& fence, const UnfencedVolume& volume) 
     if (check_detached_from(state->table(), volume.name, gateway_))
       return end_volume(fence, volume, {});
     const bool is_attached = is_attached_at(state->table(), gateway_);
+    if (is_cancelled_()) {
+      return end_volume(fence, {volume.name, is_attached},
+                        make_error(ErrorCode::kUnavailable, "the caller has cancelled the fence"));
+    }
     proto::AttachmentChange change;
     change.mutable_detach_gateway()->set_gateway(gateway_);
     fence.client->change_attachments(volume.name, change, [=, this, &fence](const auto& result) {
@@ -161,7 +167,8 @@ void GatewayFence::end_volume(CellFence& fence, UnfencedVolume volume, const Res
 void GatewayFence::end_round(CellFence& fence) {
   const bool may_improve =
       fence.completeness ? !fence.failures.empty() : is_retryable(fence.completeness.error().code);
-  if (may_improve && cells_.get_runtime().get_time() < start_time_ + kRetryTimeout)
+  if (may_improve && !is_cancelled_() &&
+      cells_.get_runtime().get_time() < start_time_ + kRetryTimeout)
     return fence.timer->start(kRetryDelay);
   std::ranges::move(fence.failures, std::back_inserter(report_.remaining_volumes));
   if (!fence.completeness) report_.incomplete_cells.emplace(fence.cell, fence.completeness.error());

@@ -35,7 +35,10 @@ struct FenceReport {
 // only be destroyed together with `cells`.
 class GatewayFence {
  public:
-  GatewayFence(CellCalls& cells, std::string gateway, std::function<void(FenceReport)> callback);
+  // Sends no detach while `is_cancelled` returns true.
+  GatewayFence(
+      CellCalls& cells, std::string gateway, std::function<void(FenceReport)> callback,
+      std::function<bool()> is_cancelled = [] { return false; });
 
  private:
   struct CellFence {
@@ -60,6 +63,7 @@ class GatewayFence {
 
   CellCalls& cells_;
   const std::string gateway_;
+  const std::function<bool()> is_cancelled_;
   const std::function<void(FenceReport)> callback_;
   const MonotonicTime start_time_;
   std::list<CellFence> fences_;

@@ -69,7 +69,7 @@ HttpsResponse ApiService::admit_request(const HttpsRequest& request) {
       [&, promise] { promise->set_value(sessions_.begin_request(*key, request.peer_host)); });
   Admission session = future.get();
   if (!session) return session.error();
-  HttpsResponse response = run_operation(*parsed, **session);
+  HttpsResponse response = run_operation(*parsed, **session, request.has_peer_closed);
   // The session moves, because only the loop's thread may destroy it.
   loop_.post([this, session = std::move(*session), is_refused = response.status == 401] {
     sessions_.end_request(session, is_refused);
@@ -77,9 +77,11 @@ HttpsResponse ApiService::admit_request(const HttpsRequest& request) {
   return response;
 }
 
-HttpsResponse ApiService::run_operation(const ParsedRequest& request, KeySession& session) {
+HttpsResponse ApiService::run_operation(const ParsedRequest& request, KeySession& session,
+                                        const std::function<bool()>& is_cancelled) {
   AdminClient client(loop_, *session.admin);
   client.set_deadline(kRequestTimeout);
+  client.set_cancellation_check(is_cancelled);
   const Result<ApiReply> reply = operations_.at(request.operation_id)(
       {client, request.parameters, request.body, scan_mutex_, session.is_accepted});
   if (!reply) return make_error_response(reply.error());

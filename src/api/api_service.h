@@ -20,7 +20,8 @@ class ApiService {
 
  private:
   HttpsResponse admit_request(const HttpsRequest& request);
-  HttpsResponse run_operation(const ParsedRequest& request, KeySession& session);
+  HttpsResponse run_operation(const ParsedRequest& request, KeySession& session,
+                              const std::function<bool()>& is_cancelled);
 
   EventLoop& loop_;
   const ApiDescription description_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -13,6 +14,8 @@ struct HttpsRequest {
   std::string authorization;
   std::string body;
   std::string peer_host;
+  // Any thread may call it until the handler returns.
+  std::function<bool()> has_peer_closed = [] { return false; };
 };
 
 struct HttpsResponse {

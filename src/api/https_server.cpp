@@ -54,8 +54,8 @@ http::response<http::string_body> encode_response(HttpsResponse content, bool is
 }
 
 // A caller that has timed out closes its connection, and may have sent later changes elsewhere.
-bool has_peer_closed(Tcp::socket& socket) {
-  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+bool has_peer_closed(int socket) {
+  pollfd descriptor{.fd = socket, .events = POLLRDHUP, .revents = 0};
   return poll(&descriptor, 1, /*timeout=*/0) > 0;
 }
 
@@ -154,19 +154,22 @@ class BeastServer final : public HttpsServer {
 
     busy_streams_.splice(busy_streams_.end(), waiting_streams_, stream);
     auto& message = parser.get_request();
+    const int socket = get_lowest_layer(*stream).socket().native_handle();
     HttpsResponse content;
     if (refusal) {
       const char* code = refusal->status == 400 ? "invalid_argument" : "too_large";
       content = make_error_response(static_cast<int>(refusal->status), code, refusal->message);
-    } else if (message.method() != http::verb::get &&
-               has_peer_closed(get_lowest_layer(*stream).socket())) {
+    } else if (message.method() != http::verb::get && has_peer_closed(socket)) {
       content = make_error_response(
           {ErrorCode::kUnavailable,
            "the request is not executed, because its sender has closed the connection"});
     } else {
-      const HttpsRequest request{
-          std::string(message.method_string()), std::string(message.target()),
-          std::string(message[http::field::authorization]), std::move(message.body()), peer_host};
+      const HttpsRequest request{std::string(message.method_string()),
+                                 std::string(message.target()),
+                                 std::string(message[http::field::authorization]),
+                                 std::move(message.body()),
+                                 peer_host,
+                                 [socket] { return has_peer_closed(socket); }};
       content = co_await run_handler(request);
     }
     auto response = encode_response(std::move(content),

@@ -19,7 +19,8 @@ bool has_same_data(const Reader& left, const Reader& right) {
 
 bool is_removed_by(const Reader& record, const Reader& reader) {
   return record.export_hash() == reader.export_hash() &&
-         record.gateway_hash() == reader.gateway_hash() && record.gateway_hash() != 0;
+         record.gateway_hash() == reader.gateway_hash() && record.gateway_hash() != 0 &&
+         (!record.has_snapshot_sequence() || has_same_data(record, reader));
 }
 
 bool is_outdated(const Table& table, const Reader& reader,

@@ -27,7 +27,8 @@ Result<> add_reader(proto::AttachmentTable& table, const proto::ReaderRecord& re
                     const SnapshotDeletionCheck& is_deleted, const std::string& volume_name);
 // Whether add_reader would change nothing.
 bool has_reader(const proto::AttachmentTable& table, const proto::ReaderRecord& reader);
-// Ignores the meaning of `reader`, because the name may have passed to another volume.
+// Keeps the record of another snapshot of that name. Otherwise ignores the meaning of `reader`,
+// because the name may have passed to another volume.
 void remove_reader(proto::AttachmentTable& table, const proto::ReaderRecord& reader);
 // Whether remove_reader would change the table.
 bool has_removable_reader(const proto::AttachmentTable& table, const proto::ReaderRecord& reader);

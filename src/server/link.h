@@ -91,8 +91,11 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void update_connection(const std::string& address);
   // Sends a ping unless the link has been measured within `max_sample_age`.
   void probe_peer(Duration max_sample_age = ChannelMonitor::kLimits.min_timeout);
-  // Sends a ping with the size of a block.
-  void send_test_ping() { send_with_ping({}, kBlockBytes); }
+  // Sends a ping with the size of a block. With a session, returns the number of that ping.
+  uint64_t send_test_ping() {
+    send_with_ping({}, kBlockBytes);
+    return ping_count_;
+  }
   // Empty without a session.
   std::optional<LinkSample> take_sample() const;
   // That controller has found the peer's zone silent. Sends a ping, and calls

@@ -28,6 +28,8 @@ class LinkTable {
   void suspect_peer(DiskId peer, size_t controller_index);
   // Returns the peer that follows `previous_peer` in a cycle, and pings it if it is reachable.
   DiskId send_test_ping(DiskId previous_peer);
+  // Link::send_test_ping. Requires a link to `peer`.
+  uint64_t send_test_ping_to(DiskId peer) { return links_.at(peer)->send_test_ping(); }
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
 
   // Call every kHeartbeatInterval.

@@ -24,10 +24,7 @@ void PathProber::start_probes(const proto::PathQuery& query) {
   unconfirmed_links_.clear();
   std::vector<DiskId> peers = links_.list_linked_peers();
   for (const uint64_t disk : query.further_peers()) peers.push_back(DiskId{disk});
-  for (const DiskId peer : peers) {
-    unconfirmed_links_.push_back(links_.get_link(peer));
-    links_.probe_peer(peer);
-  }
+  for (const DiskId peer : peers) unconfirmed_links_.push_back({links_.get_link(peer)});
   unconfirmed_clients_.clear();
   for (const auto& [volume, replica] : replicas_.get_replicas()) {
     const CopyState* copy = host_.get_store().find_copy(volume);
@@ -44,10 +41,15 @@ void PathProber::start_probes(const proto::PathQuery& query) {
 }
 
 void PathProber::check_probes() {
-  std::erase_if(unconfirmed_links_, [&](const std::shared_ptr<PeerLink>& link) {
-    const bool is_confirmed = link->get_session() != 0 && link->is_reachable() &&
-                              link->get_last_receive_time() > start_time_;
-    if (is_confirmed) report_.add_reached_peers(to_integer(link->get_peer()));
+  for (LinkProbe& probe : unconfirmed_links_) {
+    const uint64_t session = probe.link->get_session();
+    if (std::exchange(probe.session, session) != session && session != 0)
+      probe.ping_number = links_.send_test_ping_to(probe.link->get_peer());
+  }
+  std::erase_if(unconfirmed_links_, [&](const LinkProbe& probe) {
+    const bool is_confirmed = probe.session != 0 && probe.link->is_reachable() &&
+                              probe.link->get_echoed_number() >= probe.ping_number;
+    if (is_confirmed) report_.add_reached_peers(to_integer(probe.link->get_peer()));
     return is_confirmed;
   });
   std::erase_if(unconfirmed_clients_, [&](const auto& entry) {

@@ -8,7 +8,8 @@
 
 namespace buddy {
 
-// Answers a PathQuery, once each path has carried a frame since its arrival, or after a timeout.
+// Answers a PathQuery, once each path has answered a probe with the size of a block, or after a
+// timeout.
 class PathProber {
  public:
   PathProber(ReplicaHost& host, const ReplicaTable& replicas, LinkTable& links);
@@ -17,6 +18,12 @@ class PathProber {
   void start_probes(const proto::PathQuery& query);
 
  private:
+  struct LinkProbe {
+    std::shared_ptr<PeerLink> link;
+    uint64_t session = 0;  // In which the ping was sent, or 0 before that.
+    uint64_t ping_number = 0;
+  };
+
   void check_probes();
 
   ReplicaHost& host_;
@@ -24,7 +31,7 @@ class PathProber {
   LinkTable& links_;
   MonotonicTime start_time_{};
   proto::PathReport report_;
-  std::vector<std::shared_ptr<PeerLink>> unconfirmed_links_;
+  std::vector<LinkProbe> unconfirmed_links_;
   std::vector<std::pair<VolumeId, ClientId>> unconfirmed_clients_;
   std::unique_ptr<Timer> timer_;
 };

@@ -19,6 +19,10 @@ void record_evidence_age(double age_seconds, proto::StopVerdict& verdict) {
   verdict.set_control_state_age_seconds(std::max(verdict.control_state_age_seconds(), age_seconds));
 }
 
+bool is_absent_gateway(const proto::ProcessStatus& process) {
+  return process.role() == "gateway" && process.state() == "down";
+}
+
 bool is_control_process(const proto::ProcessStatus& process) {
   return process.role() == "controller" || process.role() == "etcd";
 }
@@ -172,7 +176,9 @@ void check_log_verification(const LeaderContext& context, const proto::ClusterSt
 class VolumeStopCheck {
  public:
   VolumeStopCheck(const StopEvidence& evidence, const NameSet& names)
-      : evidence_(evidence), context_(evidence.context) {
+      : evidence_(evidence),
+        context_(evidence.context),
+        has_absent_gateway_(std::ranges::any_of(evidence.status.processes(), is_absent_gateway)) {
     for (const Disk* disk : context_.state.disks_by_index) {
       const DiskStatus& status = context_.monitor.get_status(*disk);
       if (names.contains(disk->server->name)) {
@@ -231,18 +237,23 @@ class VolumeStopCheck {
     const Disk& survivor = context_.get_disk(volume.get_other_member(stopping.id));
     if (!PathSurvey::can_report(survivor)) return "";
     const bool has_clients = PathSurvey::can_report(stopping) &&
-                             context_.monitor.get_status(stopping).is_reachable &&
-                             evidence_.is_in_use(volume);
+                             evidence_.presence.is_running(stopping) &&
+                             (has_absent_gateway_ || evidence_.is_in_use(volume));
+    const bool is_reachable = context_.monitor.get_status(stopping).is_reachable;
     const PathSurvey::Report* report = use_report(survivor, verdict);
-    const PathSurvey::Report* other_report = has_clients ? use_report(stopping, verdict) : report;
+    const PathSurvey::Report* other_report =
+        has_clients && is_reachable ? use_report(stopping, verdict) : report;
     if (report == nullptr || other_report == nullptr) {
       return evidence_.paths.is_silent(report == nullptr ? survivor : stopping)
                  ? "a member does not report whom it reaches"
                  : "";
     }
-    // A client that reaches neither member has ended, or waits already.
-    if (!std::ranges::includes(list_unreached_clients(*other_report, volume),
-                               list_unreached_clients(*report, volume))) {
+    // A client that reaches neither member has ended, or waits already. A member that reaches no
+    // controller cannot report that.
+    const std::set<ClientId> ignored_clients = has_clients && !is_reachable
+                                                   ? std::set<ClientId>()
+                                                   : list_unreached_clients(*other_report, volume);
+    if (!std::ranges::includes(ignored_clients, list_unreached_clients(*report, volume))) {
       return "the client of an attachment does not reach its other member";
     }
     const bool reaches_candidate = std::ranges::any_of(report->reached_peers, [&](DiskId id) {
@@ -311,6 +322,8 @@ class VolumeStopCheck {
 
   const StopEvidence& evidence_;
   const LeaderContext& context_;
+  // The leader does not know which volumes the idle clients of such a gateway have open.
+  const bool has_absent_gateway_;
   std::set<DiskId> stopping_disks_;
   std::vector<const Disk*> candidates_;                   // By ascending index.
   std::map<DiskId, std::vector<DiskId>> surveyed_disks_;  // With their further peers.

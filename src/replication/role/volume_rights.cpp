@@ -113,6 +113,11 @@ Result<> check_change_right(const Principal& peer, const proto::AttachmentTable&
       break;
     case Change::kRelease:
       if (removes_own_reader(peer, table, change.release())) return {};
+      // This is a step of `volume unlock`.
+      if (has_right(peer, Right::kManageVolumes) && change.release().has_removed_reader() &&
+          change.release().generation() == 0) {
+        return {};
+      }
       break;
     case Change::kRenew:
     case Change::kReportExit:
