@@ -33,7 +33,7 @@ def test_invalid_attachment_name_is_refused_with_the_rule_that_applies(cluster, 
     assert "1 to 64" in cluster.run_failing("volume", "attach", "disk", "--name", "vm 2")
 
 
-def test_api_attach_without_a_gateway_names_no_command_line_option(create_cluster):
+def test_api_attach_without_a_gateway_names_the_missing_field(create_cluster):
     cluster = create_cluster("--servers", 2)
     api = Api(cluster)
     volume = api.create_volume("disk")
@@ -41,7 +41,7 @@ def test_api_attach_without_a_gateway_names_no_command_line_option(create_cluste
         wait_for_second_gateway(cluster)
         response = api.send("PUT", "/volumes/disk/attachments/vm1", {"volume_id": volume["id"]})
     assert response.code == "invalid_argument", response
-    assert "--gateway" not in json.dumps(response.body), response.body
+    assert "field gateway" in json.dumps(response.body), response.body
 
 
 def test_second_qemu_is_advised_a_reader_that_needs_no_self_attach(create_cluster,

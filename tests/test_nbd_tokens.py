@@ -62,7 +62,7 @@ def test_bad_commands_name_their_cause_and_change_nothing(cluster, gateway):
             ("attach absent --gateway host-a --name vm", "absent"),
             ("detach absent vm", "absent"), ("detach disk vm --if-successor", "successor"),
             ("detach disk", "--gateway"), ("unlock disk", "--force"),
-            ("attach disk --name vm", "specify the gateway"), ("forget-clients disk", "unlock"),
+            ("attach disk --name vm", "--gateway"), ("forget-clients disk", "unlock"),
             ("attach disk --name vm --gateway absent", "absent")]:
         assert expected in cluster.run_failing("volume", *command.split()), command
     assert cluster.get_attachments("disk") == attachments

@@ -8,3 +8,4 @@ resumed only after 6.2 to 8.2 s, in 4 of 31 runs.
 **Fix.** Only a volume that has had a late reply, and is therefore paused, sends the probe. If that volume fails just then, the pause still lasts for 2.5 round trips.
 
 **Test.** `PathDelayTest.AttemptOfAnUnavailableVolumeIsNoProbe`.
+The finder's script then showed the stall in none of 12 runs, which is too few to confirm the cause.

@@ -11,7 +11,7 @@
 | A second QEMU was told to read `VOLUME+ro`, which a default gateway refuses | The message predates keys without self-attach | It advises a `--read-only` attachment. The refusal of a 17th attachment now names the condition |
 | An invalid attachment name was refused with the rule for a gateway's name | The general parser of names ran first | `--name` uses the attachment's rule |
 | An unknown key in `[[gateway]]` was answered with a list that had the removed keys | Every key that the parser looks for counts as known | A removed key is registered only if it is present |
-| The API told its caller to "pass --gateway" | The leader's message was written for the command line | It names no option |
+| The API told its caller to "pass --gateway" | The leader's message was written for the command line | It names the field too |
 | The changelog omitted two changes of `allow-handover` in 0.4.0 | | Added |
 
 **Rejected.** Replacing the links with plain paths would have removed them from the source tree's manual too.

@@ -241,7 +241,8 @@ Result<proto::ProcessStatus> ProcessRegistry::find_gateway(const std::string& na
   for (const auto& [known_name, entry] : gateways_) names.push_back(known_name);
   const std::string known = format_names(names, kListedGatewayCount);
   if (name.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "specify the gateway, as one of {}", known);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pass one of {} as --gateway, or as the API's field gateway", known);
   }
   return make_error(ErrorCode::kNotFound, "gateway '{}' has not connected, unlike {}", name, known);
 }
