@@ -66,6 +66,27 @@ of 2 to 4%: reads at depth 32 and 128, writes at depth 128, and 1 MiB reads and 
 
 **Not the product's gain:** the drill's router has no routing rules unless a scenario needs them, and skips two lookups per packet. `ip_rcv_finish` fell from 12.6 to 7.4 us per request in the servers' samples.
 
+## Result
+
+The three changes together, in three alternating runs on a quiet 32-core virtual machine, with the same router. The full cell ran on tmpfs for 15 s without a fault, and had no wrong read or lost write. One volume's jobs ran for 1 to 2 s over NBD on ext4.
+
+| figure | before | after |
+| --- | --- | --- |
+| Cell: write p99, ms | 47.1; 34.8; 27.6 | 24.6; 19.5; 15.9 |
+| Write p50, ms | 9.2; 7.2; 5.6 | 4.9; 4.4; 3.6 |
+| The load generator's send delay, p99, ms | 13.3; 9.7; 7.2 | 9.7; 7.9; 6.4 |
+| Busy cores: servers | 21.4; 19.6; 19.2 | 19.5; 18.6; 18.5 |
+| All processes | 24.7; 22.3; 22.1 | 22.6; 21.7; 21.6 |
+| Processor time of the whole run, with the setup and the jobs below, s | 773; 673; 658 | 699; 664; 656 |
+| One volume: read at depth 1, ms | 0.175; 0.173; 0.169 | 0.181; 0.171; 0.155 |
+| Write at depth 1, ms | 0.42; 0.44; 0.42 | 0.38; 0.40; 0.43 |
+| 1,000 reads/s at depth 128 | 85; 83; 92 | 87; 85; 95 |
+| 1,000 writes/s at depth 128 | 62; 64; 72 | 71; 70; 71 |
+| 1 MiB reads, MiB/s | 1,628; 1,531; 2,197 | 1,633; 1,556; 1,652 |
+| 1 MiB writes, MiB/s | 1,173; 1,037; 1,056 | 1,086; 1,092; 1,187 |
+
+Only the cell's latency lies outside the earlier range. An earlier series, of the first two changes alone, was useless: the hypervisor took 4 to 13 cores, and the p99 was 119 to 623 ms before and 51 to 254 after.
+
 ## Not taken
 
 Ratios are of the servers' processor time.
