@@ -25,3 +25,6 @@ arrived before C (`test_repetition_of_queued_writes_reverts_no_write`). So the c
 
 **Cost.** A record grows from 72 to 96 bytes, and a request's header by 16. A shared NBD writer has two more system calls per batch of replies. Replies are confirmed in the
 order of the writes, so one that waits for space keeps the later ones unconfirmed. A reply that was taken after the gateway's last report still counts as possibly lost.
+
+**A needless `EIO` after a reload.** `test_answered_write_of_a_process_with_two_connections_is_not_ambiguous` failed in CI, and in 6 of 40 further runs. An idle connection held back its group's deliveries for the
+first 100 ms. It now checks them when it resumes, and the test passed 60 of 60 runs. That check must follow the restored output: a first version preceded it, and would have counted unsent replies as delivered.

@@ -73,7 +73,7 @@ bool CommandExecutor::must_await_rate_window(const BlockRequest& request) {
 void CommandExecutor::push_command(BlockRequest request, Buffer payload) {
   request.arrival_time = runtime_.get_time();
   request.initial_throttled_time = handle_.get_volume().get_info().throttled_time;
-  deliveries_.handle_command();
+  deliveries_.check_replies();
   if (needs_digest(request, handle_.get_group())) {
     request.identity.digest = compute_digest(request, payload);
     request.identity.is_digest_reported =

@@ -47,6 +47,7 @@ class CommandExecutor {
   // The connection comes from the gateway's previous process, or moves to the next one.
   void inherit_replies();
   void release_replies() { deliveries_.release_replies(); }
+  void check_deliveries() { deliveries_.check_replies(); }
 
   bool is_queue_full() const { return queue_.is_full(); }
   bool is_queue_empty() const { return queue_.is_empty(); }

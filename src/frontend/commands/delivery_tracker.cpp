@@ -43,7 +43,7 @@ void DeliveryTracker::inherit_replies() {
 }
 
 // One check for each batch of replies bounds the number of system calls.
-void DeliveryTracker::handle_command() {
+void DeliveryTracker::check_replies() {
   if (replies_.empty() || (replies_.back().end_bytes && pending_numbers_.size() > replies_.size()))
     return;
   remove_delivered_replies();

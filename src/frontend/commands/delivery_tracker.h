@@ -22,8 +22,8 @@ class DeliveryTracker {
   void finish_write(uint64_t number);
   // The connection may hold replies of the gateway's previous process.
   void inherit_replies();
-  // Call it when a command arrives, so that this tells the primary of the latest deliveries.
-  void handle_command();
+  // Call it before a command, so that this tells the primary of the latest deliveries.
+  void check_replies();
 
   // The guest may never get the remaining replies, and may repeat those writes elsewhere.
   void abandon_replies();

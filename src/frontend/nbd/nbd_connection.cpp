@@ -29,7 +29,10 @@ void NbdConnection::continue_handshake(const MovedConnection& moved) {
 void NbdConnection::continue_transferred(const proto::TransferredConnection& transferred) {
   const proto::NbdConnectionState& state = transferred.nbd();
   socket_.send_text(state.output());
-  if (!transmission_) {
+  if (transmission_) {
+    // An idle connection would otherwise hold back its group's deliveries until its next notice.
+    transmission_->check_deliveries();
+  } else {
     // The first bytes identify the peer.
     if (state.input().empty()) return;
     handshake_.restore_options({state.has_structured_replies(),

@@ -35,6 +35,8 @@ class NbdTransmission {
   void freeze_input() { input_mode_ = InputMode::kFrozen; }
   // The connection comes from the gateway's previous process.
   void inherit_replies() { executor_.inherit_replies(); }
+  // Requires that the inherited output has been queued.
+  void check_deliveries() { executor_.check_deliveries(); }
   // Requires freeze_input. Leaves the group.
   void transfer_state(proto::NbdConnectionState& state);
 
