@@ -131,6 +131,7 @@ def get_consistent_index(database):
 
 
 def replace_consistent_index(database, index):
+    assert find_consistent_indexes(database), "the database has no consistent_index"
     result = bytearray(database)
     for offset in find_consistent_indexes(database):
         struct.pack_into(">Q", result, offset, index)

@@ -14,12 +14,12 @@ from pathlib import Path
 import pytest
 
 from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, append_records,
-                          call_member, connect_member, encode_key, find_etcd_leader,
-                          flip_record_bit, get_consistent_index, get_data_directory,
-                          get_database_path, get_etcd_command, get_finding_messages,
-                          get_launcher_child_pid, get_member_status, read_key, read_log,
-                          replace_consistent_index, run_without_launcher, transfer_etcd_leadership,
-                          try_call, wait_for_control_leader)
+                          call_member, connect_member, encode_key, find_consistent_indexes,
+                          find_etcd_leader, flip_record_bit, get_consistent_index,
+                          get_data_directory, get_database_path, get_etcd_command,
+                          get_finding_messages, get_launcher_child_pid, get_member_status, read_key,
+                          read_log, replace_consistent_index, run_without_launcher,
+                          transfer_etcd_leadership, try_call, wait_for_control_leader)
 from harness import BUDDY, SECTOR, wait_until
 from namespaces import in_private_namespaces, run_tool
 
@@ -39,6 +39,10 @@ def stop_with_ranked_logs(cluster):
 
 
 def copy_database(cluster, name):
+    # A new member's file lacks that key until its first commit, and is then no usable old copy.
+    wait_until(lambda: find_consistent_indexes(get_database_path(cluster, name).read_bytes()),
+               f"{name} has stored its consistent_index")
+    call_member(cluster, name, "maintenance/hash")  # It waits for the database's commit.
     cluster.pause(name)
     database = get_database_path(cluster, name).read_bytes()
     cluster.resume(name)
