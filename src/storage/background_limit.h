@@ -23,12 +23,20 @@ class BackgroundLimit {
     unloaded_latency_ += (latency - unloaded_latency_) / sample_count_;
   }
 
+  // Of a background read. Call it before record_background_latency.
+  void record_read_latency(uint64_t start_depth, uint64_t size_bytes, Duration latency) {
+    if (start_depth > kMinBackgroundDepth || size_bytes > kMaxSampleBytes) return;
+    read_sample_count_ = std::min(read_sample_count_ + 1, kMaxSampleCount);
+    read_latency_ += (latency - read_latency_) / read_sample_count_;
+  }
   // `start_depth` includes the operation itself.
-  void record_background_latency(uint64_t start_depth, Duration latency) {
+  void record_background_latency(uint64_t start_depth, Duration latency, bool is_read = false) {
     // Continuous background work leaves no unloaded samples, and the device may become slower.
     if (start_depth <= kMinBackgroundDepth)
       unloaded_latency_ += (latency - unloaded_latency_) / kLoadedSampleCount;
-    if (latency > 2 * unloaded_latency_ + kToleratedDelay) {
+    const Duration max_latency =
+        std::max(2 * unloaded_latency_, is_read ? read_latency_ * 3 / 2 : Duration::zero());
+    if (latency > max_latency + kToleratedDelay) {
       depth_ = std::max(std::min(depth_, start_depth) - 1, kMinBackgroundDepth);
     } else if (start_depth >= depth_) {
       depth_ = std::min(depth_ + 1, kMaxBackgroundDepth);
@@ -46,6 +54,10 @@ class BackgroundLimit {
   // It includes the waits behind this store's requests and those of the device's other users.
   Duration unloaded_latency_{};
   int sample_count_ = 0;
+  // Of small reads at the minimum depth. A device with a write cache reads far slower than it
+  // writes.
+  Duration read_latency_{};
+  int read_sample_count_ = 0;
   uint64_t depth_ = kMaxBackgroundDepth;
 };
 

@@ -103,8 +103,12 @@ File::Callback Device::track_operation(Completion& completion, uint64_t size_byt
 }
 
 void Device::record_latency(const Completion& completion, Duration latency) {
-  if (completion.is_background)
-    background_limit_.record_background_latency(completion.background_depth, latency);
+  if (completion.is_background) {
+    const bool is_read = completion.times == &counters_.times.reads;
+    const uint64_t depth = completion.background_depth;
+    if (is_read) background_limit_.record_read_latency(depth, completion.size_bytes, latency);
+    background_limit_.record_background_latency(depth, latency, is_read);
+  }
   if (completion.times == nullptr) return;
   if (completion.background_depth == 0)
     background_limit_.record_unloaded_latency(completion.size_bytes, latency);

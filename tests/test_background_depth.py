@@ -11,7 +11,6 @@ import time
 import nbd
 
 from harness import KIB, MIB
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 from read_errors import (INIT, INTERRUPT, MAX_PAGES_FLAG, MAX_READ_PAGES, MAX_WRITE_BYTES, READ,
                          REQUEST_HEADER, UnreliableFile)
@@ -72,7 +71,6 @@ class SlowReadFile(UnreliableFile):
                 self.send_reply(*reply)
 
 
-@known_bug("the background depth compares reads with the latency of writes", is_intermittent=True)
 @in_private_namespaces
 def test_cleaner_reads_in_parallel_if_reads_are_slower_than_writes(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -96,5 +94,4 @@ def test_cleaner_reads_in_parallel_if_reads_are_slower_than_writes(create_cluste
             handle.poll(100)
         max_depth = max(store.read_depths[300:])
         cluster.kill("server-1")
-    with check_known_bug():
-        assert max_depth >= 8
+    assert max_depth >= 8
