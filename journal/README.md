@@ -14,6 +14,7 @@ describes the present.
 - [Repeated and delayed administrative requests](decisions/administrative-requests.md)
 - [Who may write a volume](decisions/attachment-ownership.md)
 - [Ownership by attachments](decisions/attachments.md)
+- [The depth of the store's background work](decisions/background-depth.md)
 - [Baseline](decisions/baseline.md)
 - [A heal that stays out of the guests' latency](decisions/calm-heal.md)
 - [Cells in set-up, clients and commands](decisions/cell-commands.md)
@@ -38,6 +39,7 @@ describes the present.
 - [The io_uring event loop](decisions/event-loop.md)
 - [Failover churn under overload](decisions/failover-churn.md)
 - [One health estimate and one failover decision](decisions/failover-decision.md)
+- [The failover of a full-size cell](decisions/failover-of-a-full-cell.md)
 - [Audit of the fault tests](decisions/fault-audit.md)
 - [Fencing everything at a dead host](decisions/fencing-a-gateway.md)
 - [2,000 servers on separate machines](decisions/full-scale-runs.md)
@@ -49,6 +51,7 @@ describes the present.
 - [Snapshots of several volumes at one instant](decisions/group-snapshots.md)
 - [The processor cost of a heal](decisions/heal-cost.md)
 - [A deadline for the heal](decisions/heal-deadline.md)
+- [The heal of a full cell](decisions/heal-of-a-full-cell.md)
 - [Which rules of failover and flow control are needed](decisions/heuristic-ablation.md)
 - [Hops between zones](decisions/hops.md)
 - [Writes to hot blocks](decisions/hot-blocks.md)
@@ -91,6 +94,7 @@ describes the present.
 - [Roles, leases and proposals on the server](decisions/replication-roles.md)
 - [The stall bound for requests behind the first](decisions/request-backlog.md)
 - [Regaining the speed of 0.1.0](decisions/request-costs.md)
+- [The cost and the latency of a request in a full cell](decisions/requests-of-a-full-cell.md)
 - [Restarts during an outage](decisions/restart-proofs.md)
 - [Proving a volume's configuration after a restore](decisions/restore.md)
 - [Admitting a lost disk again](decisions/returning-disks.md)
@@ -100,12 +104,15 @@ describes the present.
 - [Four suspected stalls on slow links](decisions/slow-links-within-the-bound.md)
 - [Charging snapshots for what they hold](decisions/snapshot-space.md)
 - [Snapshots, clones and rollback](decisions/snapshots.md)
+- [The sum of the speed work on a full cell](decisions/speed-of-a-full-cell.md)
 - [The speed goals of one volume: verdict](decisions/speed-verdict.md)
 - [Stalls, the frozen source, and what was weaker than at `939eee5`](decisions/stall-bound-review.md)
 - [The stall bound without an exception for repeated takeovers](decisions/stall-conditions.md)
 - [The tail of the stall distribution](decisions/stall-tail.md)
 - [Storage engine: write each block once](decisions/storage-engine.md)
 - [Cleaning, pacing and the size of the file](decisions/store-cleaning.md)
+- [What a cycle of checkpoint and cleaning costs a small store](decisions/store-cycle-costs.md)
+- [File operations per write, in memory and on a disk](decisions/store-in-memory.md)
 - [The store's index: sorted runs instead of radix trees](decisions/store-index.md)
 - [Freeing space on a full file system](decisions/store-reserves.md)
 - [Trims between snapshots](decisions/store-tombstones.md)
@@ -138,6 +145,7 @@ describes the present.
 - [A volume was deleted under a guest whose gateway was stopped](bugs/attachments/deletion-under-absent-gateway.md)
 - [An attach with an even client identifier rolled the volume back](bugs/attachments/even-client-identifier.md)
 - [A volume forgot a fenced writer after 128 later ones](bugs/attachments/evicted-writer-counted-as-new.md)
+- [A fence succeeded although servers of 0.4.0 had not named every candidate](bugs/attachments/fence-trusts-former-servers.md)
 - [A fenced anonymous writer kept reading](bugs/attachments/fenced-anonymous-writer-reads.md)
 - [A fenced gateway did not announce its readers](bugs/attachments/fenced-gateway-did-not-announce.md)
 - [A fenced tag wrote again through a second gateway](bugs/attachments/fenced-tag-at-second-gateway.md)
@@ -172,6 +180,7 @@ describes the present.
 - [A reader's open failed the writes of a holder that was disconnecting](bugs/attachments/reader-aborts-disconnecting-writer.md)
 - [A reader took the disk of a guest whose network was interrupted](bugs/attachments/reader-disconnects-silent-writer.md)
 - [A rollback succeeded beside a reader that had missed a failover](bugs/attachments/reader-missed-a-failover.md)
+- [The records of unidentified readers refused backups](bugs/attachments/reader-records-refuse-too-much.md)
 - [Readers evicted a fenced writer from the volume's records](bugs/attachments/readers-evict-fenced-writer.md)
 - [A standby whose write was refused kept the volume from everyone](bugs/attachments/refused-standby-never-detaches.md)
 - [A remote source cannot reconnect beside its destination](bugs/attachments/remote-source-refused-beside-its-destination.md)
@@ -185,6 +194,9 @@ describes the present.
 - [Two VMs with one tag overwrote each other](bugs/attachments/two-guests-with-one-tag.md)
 - [Two waits for one dead holder exceeded the stall bound](bugs/attachments/two-waits-for-a-dead-holder.md)
 - [A change of attachments could abort servers, or block a gateway](bugs/attachments/unchecked-change-requests.md)
+- [An unlock dropped the marker of a current reader](bugs/attachments/unlock-drops-a-current-marker.md)
+- [A reader continued on rolled-back data after an unlock or the upgrade](bugs/attachments/unlock-erases-current-readers.md)
+- [An unlock kept the record of a deleted snapshot](bugs/attachments/unlock-keeps-a-simultaneous-snapshot.md)
 - [A rollback changed the data under a reader that the primary did not know](bugs/attachments/unrecorded-reader.md)
 - [Two guests kept writing an export that was no longer shared](bugs/attachments/unshared-export-two-writers.md)
 - [The upgrade from 0.3.0 dropped records, and guessed who each client was](bugs/attachments/upgrade-guessed-former-clients.md)
@@ -201,6 +213,7 @@ describes the present.
 - [Callbacks of two clients deadlocked](bugs/clients/callbacks-of-two-clients.md)
 - [The Cinder driver deletes and detaches by name](bugs/clients/cinder-driver-acts-on-names.md)
 - [The Cinder driver does not recover from seven ordinary failures](bugs/clients/cinder-driver-after-failures.md)
+- [A client without controllers lost its volume to a moved copy](bugs/clients/client-without-controllers-loses-moved-volume.md)
 - [A write of a closed connection reverted a newer one](bugs/clients/closed-connection-reverts-write.md)
 - [One of two concurrent `detach()` calls failed at once](bugs/clients/concurrent-detach-fails.md)
 - [An abandoned connection's delayed write reverted a newer one](bugs/clients/delayed-write-on-loopback.md)
@@ -209,6 +222,7 @@ describes the present.
 - [A detach could not be repeated after a timeout](bugs/clients/detach-cannot-be-repeated.md)
 - [A detach waited behind a partial write of a damaged block](bugs/clients/detach-waits-for-a-repair.md)
 - [libnbd's shutdown discarded the reads before its `DISC`](bugs/clients/disconnect-discards-split-read.md)
+- [A reload to 0.4.0 during a migration got an intact guest refused](bugs/clients/downgrade-during-migration.md)
 - [The gateway aborted when it would log export_needs_tag](bugs/clients/export-needs-tag-abort.md)
 - [A fenced vhost-user guest got no error](bugs/clients/fenced-vhost-user-guest-waits.md)
 - [A gateway's first open took 7 s in an outage of the leader's zone](bugs/clients/first-open-awaits-gateway-report.md)
@@ -220,6 +234,7 @@ describes the present.
 - [A second gateway gets a volume's whole limit again](bugs/clients/limit-per-gateway.md)
 - [A reader of a volume with a limit stopped a VM from starting](bugs/clients/limited-reader-blocks-guest.md)
 - [A connected client's long zeroing blocked every open](bugs/clients/long-write-of-a-limited-volume-blocks-opens.md)
+- [A lookup failed at the deadline of an earlier one](bugs/clients/lookup-inherits-deadline.md)
 - [`resize --reconnect` misses a gateway that is cut off](bugs/clients/lost-reconnect-notice.md)
 - [A paused TCP client lost its volume to a second client](bugs/clients/paused-tcp-client-counted-as-dead.md)
 - [Proxy detection blocked a gateway's first loop](bugs/clients/proxy-detection-blocks-gateway-loop.md)
@@ -231,6 +246,7 @@ describes the present.
 - [VOLUME+TAG@NAME opened the volume instead of the snapshot](bugs/clients/tag-before-snapshot-name.md)
 - [A tag could not get a remote backup past a refusal](bugs/clients/tag-with-two-snapshot-connections.md)
 - [A detach waited for the volume's rate limit](bugs/clients/throttled-detach.md)
+- [An unavailable volume took the client's only probe](bugs/clients/unavailable-volume-takes-the-probe.md)
 - [`resize --reconnect` succeeded although its notice was lost after the probe](bugs/clients/unconfirmed-reconnect-notice.md)
 - [The packaged gateway locked out libnbd programs](bugs/clients/unprivileged-gateway-libnbd.md)
 - [Unread replies held a gateway's memory, and a killed client then kept its volume](bugs/clients/unread-replies-hold-gateway-memory.md)
@@ -240,6 +256,7 @@ describes the present.
 
 ## Bugs: control-plane
 
+- [Two overloaded disks swapped hundreds of roles when they briefly counted as healthy](bugs/control-plane/brief-recovery-swaps-overloaded-pairs.md)
 - [A client that reached only the standbys did not find a new pair](bugs/control-plane/client-reaches-only-standbys.md)
 - [A rolling restart of the controllers restarted the wait for a dead server](bugs/control-plane/controller-restart-resets-wait.md)
 - [A large damage report aborted every controller](bugs/control-plane/damage-report-exceeds-record.md)
@@ -249,6 +266,8 @@ describes the present.
 - [Messages above 16 MiB aborted controllers and servers](bugs/control-plane/message-exceeds-frame.md)
 - [A name resolved to the wrong cell while the root was silent](bugs/control-plane/names-without-the-root.md)
 - [A new NBD client cannot open a healthy volume without the control plane](bugs/control-plane/new-client-needs-the-control-plane.md)
+- [A new volume never started on a primary that reached no other server](bugs/control-plane/new-volume-on-a-server-without-peers.md)
+- [An optional swap stopped healthy volumes for an outage of etcd](bugs/control-plane/optional-change-without-the-log.md)
 - [An entry above 512 KiB aborted every controller](bugs/control-plane/oversized-log-entries.md)
 - [With 90,000 copies on an event loop, a restart never finished](bugs/control-plane/reconfigurations-time-out-together.md)
 - [Relayed requests depose the leader](bugs/control-plane/relayed-requests-depose-the-leader.md)
@@ -302,6 +321,8 @@ describes the present.
 ## Bugs: operations
 
 - [The documented way to add a cell failed at its last step](bugs/operations/added-cell-stops-rolling-restart.md)
+- [The API executed requests whose callers had given up](bugs/operations/api-executes-abandoned-requests.md)
+- [The API reported an existing attachment and a volume as absent](bugs/operations/api-reports-existing-objects-as-absent.md)
 - [`control backup` replaced any file](bugs/operations/backup-replaces-any-file.md)
 - [A volume counted as healthy while its client reached neither member](bugs/operations/client-reaches-neither-member.md)
 - [A daemon did not start with a closed standard error](bugs/operations/closed-standard-error.md)
@@ -320,6 +341,7 @@ describes the present.
 - [Stored and cached IP addresses led to the wrong host](bugs/operations/exchanged-host-addresses.md)
 - [A command exited with 0 although its output was not written](bugs/operations/failed-output-exits-with-zero.md)
 - [`cluster start` showed a warning instead of the error that had ended a daemon](bugs/operations/fatal-error-preceded-the-last-log-records.md)
+- [A fence of the API outlasted its caller](bugs/operations/fence-outlasts-its-caller.md)
 - [Some findings name no server](bugs/operations/findings-without-server-names.md)
 - [The gateway's unit under a real systemd](bugs/operations/gateway-unit-under-systemd.md)
 - [`socket_group_access` had no effect in a directory that the gateway created](bugs/operations/group-cannot-reach-socket.md)
@@ -348,14 +370,18 @@ describes the present.
 - [Standbys that could not lead counted as up](bugs/operations/standby-that-cannot-lead-is-healthy.md)
 - [`status` counts a controller as up although no server knows it](bugs/operations/standby-unknown-to-servers.md)
 - [`status --wait` ignored etcd](bugs/operations/status-wait-ignores-etcd.md)
+- [ok-to-stop said yes beside a cut link](bugs/operations/stop-ignores-cut-links.md)
+- [ok-to-stop said yes beside three further faults](bugs/operations/stop-ignores-further-cut-links.md)
 - [Some sizes with a unit are not rounded](bugs/operations/unrounded-volume-sizes.md)
 - [Some usage errors exit with 1](bugs/operations/usage-error-exit-status.md)
 - [`status --wait` ignores a volume with both members in one zone](bugs/operations/wait-ignores-one-zone.md)
 - [`status --wait` succeeds before a restore](bugs/operations/wait-succeeds-before-restore.md)
+- [Messages and the manual gave advice that did not work](bugs/operations/wrong-advice-in-messages-and-the-manual.md)
 
 ## Bugs: recovery
 
 - [A pair with a backlog never found a timely server beyond its partners](bugs/recovery/backlog-misses-unmeasured-link.md)
+- [A client that had lost the primary waited for the other copy's hold-down](bugs/recovery/blocked-client-waits-for-hold-down.md)
 - [Heals at 70% use with mixed sizes stall busy volumes](bugs/recovery/bulk-window-starves-busy-volume.md)
 - [A copy tried unreachable candidates in a cycle](bugs/recovery/candidates-tried-in-a-cycle.md)
 - [Writes wait if the only spare server holds a diverged copy](bugs/recovery/diverged-spare-blocks-writes.md)
@@ -370,6 +396,7 @@ describes the present.
 - [A fill skipped a frame that its target had refused](bugs/recovery/fill-skips-refused-frame.md)
 - [A frozen source exceeds a lowered budget (open)](bugs/recovery/frozen-source-budget.md)
 - [Imports exceed the budget of their source's server](bugs/recovery/imports-exceed-source-budget.md)
+- [A drain gave up the only copy that the writer reached](bugs/recovery/move-strands-writer.md)
 - [A rebalancing move swapped the roles without end](bugs/recovery/move-swaps-roles-without-end.md)
 - [Writes hung after three temporary buddies](bugs/recovery/no-fourth-temporary-buddy.md)
 - [A zone's outage can saturate one server's processor](bugs/recovery/outage-saturates-one-processor.md)
@@ -395,22 +422,27 @@ describes the present.
 - [A brief read error of the only intact copy fails a read](bugs/replication/brief-read-error-fails-a-read.md)
 - [A buddy that the holder could not reach took the volume](bugs/replication/buddy-takes-volume-from-holder.md)
 - [A buddy took a volume from a guest that had only read](bugs/replication/buddy-takes-volume-from-reader.md)
+- [Shared writers of one block exceeded the stall bound without a fault](bugs/replication/contending-writers-take-turns.md)
 - [A damaged tail entry stops a whole volume](bugs/replication/damaged-tail-waits.md)
+- [A shared NBD writer's repetitions went unrecognized, and its new writes failed](bugs/replication/deliveries-of-nbd-replies.md)
 - [A write that both sealed logs had lost was reverted](bugs/replication/erased-sealed-logs.md)
 - [A failed write reverted another shared writer's later write](bugs/replication/failed-write-after-write.md)
 - [A failed write took effect after another client's read](bugs/replication/failed-write-follows-a-later-read.md)
 - [After a false vouch, a copy could lack a block unnoticed](bugs/replication/false-vouch-leaves-a-gap.md)
 - [A forced vouch reverts writes that the running buddy holds](bugs/replication/forced-vouch-drops-longer-log.md)
 - [Any key could declare a truncation harmless](bugs/replication/forged-writer-evidence.md)
+- [The idle writer of a lost write was not fenced after a failover or a reload](bugs/replication/idle-writer-of-a-lost-write.md)
 - [A zone that received no large packets kept volumes from their guests](bugs/replication/large-packet-drop-strands-guest.md)
 - [A lost segment is taken for a lost server](bugs/replication/lost-segment-taken-for-lost-server.md)
 - [A writer that knew of a lost write was served the older data](bugs/replication/lost-write-of-a-surviving-writer.md)
+- [A multi-queue vhost-user write took effect twice after a gateway's crash](bugs/replication/overtaken-repetition.md)
 - [A member that could send no large packets took volumes and then stalled them](bugs/replication/probe-blocks-replies-of-impaired-member.md)
 - [A queue of seconds is taken for a lost partner](bugs/replication/queue-taken-for-lost-partner.md)
 - [A read failed while the copy with the intact block restarted](bugs/replication/read-fails-during-restart.md)
 - [Reads of a corrupt region flooded the buddy with repair requests](bugs/replication/read-repair-storm.md)
 - [A write that another client had read was dropped on its writer's word](bugs/replication/read-write-dropped-as-harmless.md)
 - [A reader moved the primary away from the guest](bugs/replication/reader-moves-primary.md)
+- [In a partition, a volume left its writer](bugs/replication/reader-takes-volume-from-writer.md)
 - [The first fix of repeated writes had two gaps and three regressions](bugs/replication/repeated-write-follow-ups.md)
 - [A primary could not recognize a repeated write](bugs/replication/repeated-write.md)
 - [Volumes stall while another program saturates their only disk](bugs/replication/saturated-shared-disk.md)
@@ -496,6 +528,7 @@ describes the present.
 - [Two runs of one backup job produced an incomplete backup](bugs/snapshots/overlapping-backups.md)
 - [Overlapping groups of snapshots stayed pending for ever](bugs/snapshots/overlapping-groups-deadlock.md)
 - [A retry was told that a snapshot exists, which was then cancelled](bugs/snapshots/pending-snapshot-already-exists.md)
+- [A refused deletion stalled the guest of a primary without a controller](bugs/snapshots/reservation-outlasts-refused-command.md)
 - [A full retained copy kept a deleted snapshot](bugs/snapshots/retained-copy-keeps-deleted-snapshot.md)
 - [Rollbacks filled the stores and never finished](bugs/snapshots/rollback-fills-store.md)
 - [A rollback advised `--force`, and then refused it](bugs/snapshots/rollback-force-advice.md)
@@ -543,6 +576,8 @@ describes the present.
 ## Bugs: storage
 
 - [An upgraded store kept both copies of a page adjacent](bugs/storage/adjacent-page-copies.md)
+- [An allocation hid the truncation of a store's file](bugs/storage/allocation-hides-truncation.md)
+- [The cleaner stayed at its minimum depth on a disk with slow reads](bugs/storage/cleaner-stays-shallow-on-slow-reads.md)
 - [Damage to the last batch looked like a torn write](bugs/storage/damaged-last-batch.md)
 - [No write repaired the damaged last block of a volume](bugs/storage/damaged-last-block.md)
 - [Two damaged blocks failed a restarted store](bugs/storage/earlier-session-header-copies.md)
@@ -562,6 +597,7 @@ describes the present.
 - [The independent check failed on a correct refusal](bugs/testing/checker-refused-reconnect.md)
 - [The drill's failover time ended while volumes were still unknown](bugs/testing/drill-counts-unknown-volumes-as-serving.md)
 - [The drill could pass with a broken promise](bugs/testing/drill-passes-a-broken-promise.md)
+- [A test copied an etcd database before its first commit](bugs/testing/etcd-database-copied-too-early.md)
 - [No fuzzer covered requests or HTTP](bugs/testing/fuzzers-omit-requests-and-http.md)
 - [Tests of known misses could not fail](bugs/testing/known-miss-has-no-limit.md)
 - [A schedule with cells ended with a budget of 0](bugs/testing/late-budget-of-another-cell.md)
